@@ -3,11 +3,13 @@
 import random
 from contextlib import suppress
 
+import msgspec
 import numpy as np
 import pytest
 
 from petrel import PetrelError, PredictionError
 from petrel.client.errors import ArrayOrderError, ProblemError
+from petrel.protocol.errors import Problem
 from tests.client.ordered_network import FINDINGS, IMAGE_IDS, start_ordered_network
 
 
@@ -159,6 +161,28 @@ def test_acceptance_without_id_refuses_a_set_that_replaced_the_exported_one(orde
     ordered.check_download(site, machine, template)
     ordered.call_client(site, machine, "accept_proxy_set", exported.id)
     ordered.check_upload(site, 0, exported)
+
+
+def test_delayed_acceptance_does_not_undo_a_later_one(ordered):
+    site, template = enrol_site(ordered)
+    set_id, delayed = ordered.update_proxy_set(), []
+
+    def delay_acceptance(exchange):
+        if "/accept" not in exchange.path:
+            return exchange.relay()
+        delayed.append(exchange.path)
+        problem = Problem("Refused", 400, "invalid_request", "delayed")
+        return exchange.reply(400, msgspec.json.encode(problem))
+
+    with ordered.create_client(site) as client:
+        with ordered.intercept_requests(delay_acceptance), pytest.raises(ProblemError):
+            client.accept_proxy_set(set_id)
+        client.accept_proxy_set(template.id)
+        with pytest.raises(ProblemError, match="another acceptance"):
+            client.transport.send_request("POST", delayed[0])
+        assert client.get_proxy_set().id == template.id
+        assert client.accept_proxy_set(set_id).id == set_id
+        assert client.transport.send_request("POST", delayed[0]).status == 200
 
 
 def test_roster_never_takes_an_undone_finding(ordered):

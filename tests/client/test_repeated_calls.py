@@ -398,7 +398,7 @@ def test_download_names_why_a_finding_has_no_labels(tmp_path):
 
 
 @pytest.mark.parametrize("event", ["rotation", "outage"])
-def test_refusal_of_a_proxys_second_copy_does_not_mean_not_saved(ordered, site, event):
+def test_refusal_of_a_proxys_second_copy_does_not_mean_not_saved(tmp_path, event):
     def repeat_last_chunk(exchange):
         if exchange.command != "PATCH":
             return exchange.relay()
@@ -411,7 +411,10 @@ def test_refusal_of_a_proxys_second_copy_does_not_mean_not_saved(ordered, site, 
         ordered.operator.rotate_site_token(site.name)
         return exchange.relay()
 
-    with ordered.create_client(site, retry_seconds=0) as client:
+    with (
+        start_ordered_network(tmp_path) as ordered,
+        ordered.create_client(site := ordered.add_site(), retry_seconds=0) as client,
+    ):
         scores = ordered.create_scores(client.get_proxy_set(), 0)
         expected = pytest.raises(OutcomeUnknownError, match=r"\((unavailable|invalid_token)\)")
         with ordered.intercept_requests(repeat_last_chunk), expected:

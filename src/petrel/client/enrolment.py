@@ -108,7 +108,13 @@ class EnrolmentReader:
             if enrolment.site is not None:
                 check_default_acceptance(enrolment, newest, self._read_exported_id(enrolment.site))
             proxy_set_id = newest.id
-        self._transport.send_request("POST", f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept")
+        # The cluster refuses a copy of this request that arrives after a later acceptance.
+        previous = self._fetch_enrolment().order
+        self._transport.send_request(
+            "POST",
+            f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept",
+            query={"previous_timestamp": previous.timestamp} if previous else None,
+        )
         enrolment = self._store_enrolment(self._fetch_enrolment(), superseded=enrolment)
         if enrolment.proxy_set.id != proxy_set_id:
             raise ArrayOrderError(

@@ -24,13 +24,15 @@ MAX_CHUNK_BYTES = 2**24
 FAST_CHUNK_SECONDS = 0.5
 """A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
 COMMIT_POLL_SECONDS = 0.2
-INVALID_BODY_CODES = {
+FAILED_ATTEMPT_CODES = {
     ErrorCode.BODY_TOO_LARGE,
     ErrorCode.DIGEST_MISMATCH,
+    ErrorCode.INSUFFICIENT_STORAGE,
     ErrorCode.INVALID_DTYPE,
     ErrorCode.INVALID_FORMAT,
     ErrorCode.INVALID_SHAPE,
     ErrorCode.INVALID_VALUE,
+    ErrorCode.NOT_DURABLE,
 }
 """Only these refusals also hold for an earlier copy of the request, which a proxy may have sent."""
 
@@ -172,7 +174,7 @@ class UploadTransfer:
                 check_progress=sender.check_progress,
             )
         except ProblemError as error:
-            if error.code in INVALID_BODY_CODES:
+            if error.code in FAILED_ATTEMPT_CODES:
                 self.update_record(unresolved_round=unresolved_round)
             if error.code is ErrorCode.DIGEST_MISMATCH and self._may_have_adopted:
                 # The previous upload may have stored damaged bytes.

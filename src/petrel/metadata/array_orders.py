@@ -63,8 +63,14 @@ def create_initial_order(snapshot: Snapshot, first_round: int, now: datetime) ->
     return SiteArrayOrder(number, is_accepted=False, timestamp=_get_timestamp(now))
 
 
-def accept_proxy_set(transaction: Transaction, site_name: str, number: int, now: datetime) -> None:
-    """Raises ConflictError if the site has accepted a later set.
+def accept_proxy_set(
+    transaction: Transaction,
+    site_name: str,
+    number: int,
+    now: datetime,
+    previous_timestamp: int | None = None,
+) -> None:
+    """Raises ConflictError if the site has accepted a later set, or the request is outdated.
 
     A repeated acceptance gets a new timestamp, so that it supersedes one that a restore lost.
     """
@@ -72,6 +78,11 @@ def accept_proxy_set(transaction: Transaction, site_name: str, number: int, now:
     if stored.is_accepted and number < stored.proxy_set_number:
         later = transaction.snapshot.get_all(records.PROXY_SETS)[str(stored.proxy_set_number)]
         raise ConflictError(f"this site has already accepted the later proxy set {later.id}")
+    if previous_timestamp not in (None, stored.timestamp) and number != stored.proxy_set_number:
+        raise ConflictError(
+            "another acceptance of this site overtook this one, which was not recorded; check "
+            "the site's set with `petrel proxy-set export`"
+        )
     order = SiteArrayOrder(number, True, max(_get_timestamp(now), stored.timestamp + 1))
     _replace_order(transaction, site_name, order)
 

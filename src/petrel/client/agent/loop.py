@@ -39,8 +39,8 @@ from petrel.client.site_report import list_lasting_problems
 from petrel.client.teacher import Teacher
 from petrel.client.teacher_reader import fetch_latest_manifest
 from petrel.protocol.codes import NAN_CODE
-from petrel.protocol.errors import PetrelError
-from petrel.protocol.messages import Manifest, RoundInfo
+from petrel.protocol.errors import ErrorCode, PetrelError
+from petrel.protocol.messages import Manifest, Receipt, RoundInfo
 
 MAX_WAIT_SECONDS = 60.0
 """No wait lasts longer before the agent looks for retractions and updates its health."""
@@ -132,7 +132,7 @@ class Agent:
         self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         current = self._client.get_current_round()
         number = self.state.round or current.round
-        receipt = self._client.get_receipt(number)
+        receipt = self._find_receipt(number, current)
         step = select_step(number, receipt, current, self._predictions is not None)
         self._write_health(step.value)
         match step:
@@ -141,6 +141,10 @@ class Agent:
             case Step.WAIT_FOR_WINDOW:
                 _wait_for_window(current)
             case Step.UPLOAD:
+                # A retraction may have preceded the opening of `current`.
+                self._check_history()
+                if self._predictions is None:
+                    return
                 check_not_departed(self._client.transport)
                 self._commit_state(round=number)
                 saved = self._client.upload_predictions(self._predictions, round_number=number)
@@ -156,6 +160,15 @@ class Agent:
             case Step.LEAVE_ROUND:
                 logger.warning("Round %d %s.", number, "was abandoned" if receipt else "was missed")
                 self._commit_state(round=None)
+
+    def _find_receipt(self, round_number: int, current: RoundInfo) -> Receipt | None:
+        """Return None too if a restore has lost the receipts of that finished round."""
+        try:
+            return self._client.get_receipt(round_number)
+        except ProblemError as error:
+            if error.code is not ErrorCode.NOT_FOUND or round_number >= current.round:
+                raise
+            return None
 
     def _prepare_state(self) -> None:
         self._write_health("starting")

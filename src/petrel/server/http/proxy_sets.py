@@ -84,11 +84,16 @@ class ProxySetHandlers:
         return await self._send_image_ids(request, self._find_set(id), is_immutable=True)
 
     @route("POST", "/v1/proxy-sets/{id}/accept", SITES)
-    async def accept_proxy_set(self, caller: Caller, id: ProxySetId) -> SiteStatus:
-        """Record that the caller's arrays now have the order of this later set."""
+    async def accept_proxy_set(
+        self, caller: Caller, id: ProxySetId, previous_timestamp: int | None = None
+    ) -> SiteStatus:
+        """Record that the caller's arrays now have the order of this later set.
+
+        With `previous_timestamp`, it changes the set only if the `array_order` has that timestamp.
+        """
         number = self._find_set(id).number
         await self.store.run_transaction(
-            array_orders.accept_proxy_set, caller.name, number, self.get_time()
+            array_orders.accept_proxy_set, caller.name, number, self.get_time(), previous_timestamp
         )
         await self.store.read_snapshot()
         return await self.get_site(caller)

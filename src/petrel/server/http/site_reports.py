@@ -1,5 +1,6 @@
 """The route of a site's report on its own uploads."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import Ordinal
 from petrel.protocol.site_report import MAX_REPORTED_ROUND_COUNT, SiteReport
 from petrel.server.blobs.receipts import Receipts
+from petrel.server.blobs.replicated_blobs import LostFileError
 from petrel.server.history.upload_checks import UploadChecker
 from petrel.server.http.access import SITES, Caller
 from petrel.server.http.openapi import Content
@@ -42,7 +44,10 @@ class SiteReportHandlers:
         last_ordinal = get_round_ordinal(snapshot, end - 1)
         ordinals = range(max(1, last_ordinal - count + 1), last_ordinal + 1)
         numbers = [get_round_number(snapshot, ordinal) for ordinal in ordinals]
-        found = [(await self.receipts.find_receipt(caller.name, number))[1] for number in numbers]
+        found = []
+        for number in numbers:
+            with suppress(LostFileError):
+                found.append((await self.receipts.find_receipt(caller.name, number))[1])
         problems = await self.checker.list_problems(snapshot, caller.name)
         report = SiteReport(caller.name, min(numbers, default=end), end - 1, [], problems)
         receipts = [msgspec.Raw(receipt.encode_with_state()) for receipt in found if receipt]

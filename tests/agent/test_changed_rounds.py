@@ -1,0 +1,75 @@
+"""An agent whose round is replaced, or loses its receipts, between two of its requests."""
+
+import os
+import signal
+from contextlib import ExitStack
+
+import pytest
+
+from tests.admin.operator_support import wait_until
+from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
+from tests.client.ordered_network import start_ordered_network
+
+STOP_BEFORE_READING_THE_ROUND = """
+from petrel import Client
+predict_scores, get_round = RecordingLearner.predict, Client.get_current_round
+def get_round_after_stop(self):
+    Client.get_current_round = get_round
+    os.kill(os.getpid(), signal.SIGSTOP)
+    return get_round(self)
+def predict_once(self, proxy_set):
+    RecordingLearner.predict, Client.get_current_round = predict_scores, get_round_after_stop
+    return predict_scores(self, proxy_set)
+RecordingLearner.predict = predict_once
+"""
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def ordered(tmp_path):
+    with start_ordered_network(tmp_path) as ordered:
+        yield ordered
+
+
+@pytest.fixture
+def site(ordered, tmp_path):
+    with ExitStack() as cleanup:
+        yield AgentSite(tmp_path / "site", ordered.add_site(), cleanup)
+
+
+def test_retracted_model_does_not_vote_in_the_round_after_the_retraction(ordered, site):
+    version = train_for_one_round(ordered.network, site)
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(STOP_BEFORE_READING_THE_ROUND)
+    site.start_agent()
+    assert os.WIFSTOPPED(os.waitpid(site.process.pid, os.WUNTRACED)[1])
+    ordered.operator.retract_teachers(version, "poisoned")
+    ordered.abandon_round()
+    site.process.send_signal(signal.SIGCONT)
+
+    wait_for_uploads(ordered.network, [site])
+    assert site.list_predictions()[-1]["versions"] == []
+
+
+def test_lost_receipts_stop_neither_the_agent_nor_the_report(ordered, site):
+    network = ordered.network
+    site.start_agent()
+    assert wait_for_uploads(network, [site]) == 1
+    site.process.kill()
+    site.process.wait()
+    for _ in range(3):
+        network.publish_round()
+
+    def find_archived_receipts():
+        backup = ordered.create_backup()
+        return next(((backup, path) for path in backup.rglob("receipts-1-*")), None)
+
+    backup, path = wait_until(find_archived_receipts)
+    path.write_bytes(b"")
+    ordered.restore_backup(backup)
+
+    site.start_agent()
+    wait_for_uploads(network, [site])
+    report = ordered.call_client(network.credentials[0], 0, "get_report")
+    assert [receipt.round for receipt in report.receipts] == [2, 3]
