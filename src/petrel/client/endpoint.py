@@ -93,7 +93,7 @@ def run_in_background(function: Callable[[], T]) -> Future[T]:
 
 
 class Endpoint:
-    """The connection pool of one node. Transport owns `retry_at`, `failure_count`, `is_retired`."""
+    """The connection pool of one node. Transport owns `retry_at` and `failure_count`."""
 
     def __init__(self, url: str, token: str, tls_context: ssl.SSLContext) -> None:
         try:
@@ -108,7 +108,6 @@ class Endpoint:
         self.proxy_url = get_proxy_url(self.address)
         self.retry_at = 0.0
         self.failure_count = 0
-        self.is_retired = False
         self.list_version = 0
         """The version of the endpoint list that the node last announced."""
         self.known_list_version = 0

@@ -115,6 +115,7 @@ class ManifestWaiter:
                     f"no teacher of round {self._min_round} arrived within "
                     f"{timeout_seconds:g} s{causes}"
                 )
+            self._drop_retired_endpoints()
             next_start_at = self._start_polls(deadline)
             wait_seconds = max(0, min(limit, next_start_at) - time.monotonic())
             if not self._polls:
@@ -128,6 +129,12 @@ class ManifestWaiter:
             if time.monotonic() >= report_at and self._wait_reason != self._logged_reason:
                 self._logged_reason = self._wait_reason
                 logger.warning("Waiting for the teacher: %s", self._wait_reason)
+
+    def _drop_retired_endpoints(self) -> None:
+        for endpoint in {*self._polls, *self._errors} - set(self._transport.endpoints):
+            self._errors.pop(endpoint, None)
+            if poll := self._polls.pop(endpoint, None):
+                poll.add_done_callback(_close_answer)
 
     def _start_polls(self, deadline: float) -> float:
         """Start the missing polls; return when the backoff of another endpoint ends."""
@@ -195,7 +202,8 @@ class ManifestWaiter:
 
     def _select_download(self, endpoint: Endpoint, served: ServedManifest) -> ServedManifest:
         """Download from the preferred node if it answers soon after `endpoint`."""
-        preferred = next(e for e in self._transport.endpoints if e is endpoint or e in self._polls)
+        polled = (e for e in self._transport.endpoints if e is endpoint or e in self._polls)
+        preferred = next(polled, endpoint)
         if served.patch is None and (poll := self._polls.get(preferred)) is not None:
             wait([poll], PREFERRED_NODE_GRACE_SECONDS)
             if poll.done() and poll.exception() is None:

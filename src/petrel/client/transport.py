@@ -204,6 +204,7 @@ class Transport:
         reporter = OutageReporter()
         while True:
             now = time.monotonic()
+            errors = {each: errors[each] for each in errors if each in self.endpoints}
             candidates = [
                 endpoint
                 for endpoint in self.endpoints
@@ -325,7 +326,7 @@ class Transport:
                 post("/v1/endpoints/seen", body=msgspec.json.encode(endpoint_list))
 
     def _update_endpoints(self) -> None:
-        """A retired endpoint stays, as the last choice, because it may have a pending request."""
+        """Drop the retired endpoints, which must not get the token any more."""
         credentials = replace(self.credentials, endpoints=self.endpoint_store.list_endpoints())
         previous = {endpoint.url: endpoint for endpoint in self.endpoints}
         current = []
@@ -335,13 +336,14 @@ class Transport:
         # A current node that answers again takes precedence over those of a rollback review.
         if endpoint_list := self.endpoint_store.endpoint_list:
             current.sort(key=lambda each: each.url in endpoint_list.retired_endpoints)
-        self.endpoints = [*current, *previous.values()]
+        for endpoint in previous.values():
+            endpoint.close_connections()
+        self.endpoints = current
         for endpoint in self.endpoints:
-            endpoint.is_retired = endpoint.url in previous
             endpoint.known_list_version = self.endpoint_store.get_required_version()
 
     def _sort_endpoints(self, is_later: Callable[[Endpoint], bool]) -> None:
-        self.endpoints = sorted(self.endpoints, key=lambda each: (each.is_retired, is_later(each)))
+        self.endpoints = sorted(self.endpoints, key=is_later)
 
     def _present_signing_key(self, key: SigningKey) -> None:
         seen = SeenKey(key, self.credentials.ca_certificate)
