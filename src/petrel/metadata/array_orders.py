@@ -68,7 +68,7 @@ def accept_proxy_set(
     site_name: str,
     number: int,
     now: datetime,
-    previous_timestamp: int | None = None,
+    previous_timestamp: str | None = None,
 ) -> None:
     """Raises ConflictError if the site has accepted a later set, or the request is outdated.
 
@@ -78,7 +78,8 @@ def accept_proxy_set(
     if stored.is_accepted and number < stored.proxy_set_number:
         later = transaction.snapshot.get_all(records.PROXY_SETS)[str(stored.proxy_set_number)]
         raise ConflictError(f"this site has already accepted the later proxy set {later.id}")
-    if previous_timestamp not in (None, stored.timestamp) and number != stored.proxy_set_number:
+    is_outdated = previous_timestamp not in (None, str(stored.timestamp))
+    if is_outdated and number != stored.proxy_set_number:
         raise ConflictError(
             "another acceptance of this site overtook this one, which was not recorded; check "
             "the site's set with `petrel proxy-set export`"

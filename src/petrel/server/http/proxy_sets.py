@@ -85,7 +85,7 @@ class ProxySetHandlers:
 
     @route("POST", "/v1/proxy-sets/{id}/accept", SITES)
     async def accept_proxy_set(
-        self, caller: Caller, id: ProxySetId, previous_timestamp: int | None = None
+        self, caller: Caller, id: ProxySetId, previous_timestamp: str | None = None
     ) -> SiteStatus:
         """Record that the caller's arrays now have the order of this later set.
 
