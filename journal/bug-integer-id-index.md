@@ -22,6 +22,8 @@ The first version accepted row numbers that equal the IDs, and read a Parquet fi
 
 Correct files of those two forms need `--id-column`, or `reset_index()` before they are written.
 
+That departs from the promise that a saved pandas index gives the same result as a clean file, in favour of the promise that an ambiguous table is refused. Keeping the first gives wrong answers. With 1,000 images whose IDs are a permutation of 0 to 999, release 0.3.0 gave another image's score to 999 of them from a sorted DataFrame's CSV file, and to all 1,000 from a Parquet file that Arrow had sorted. An index beside an ID column, and an index of text IDs, are read as before.
+
 ## Test
 
 `test_sorted_row_numbers_are_not_taken_for_integer_ids` and `test_sorted_arrow_table_does_not_get_the_index_of_its_metadata` in `tests/client/test_labelled_rows.py`.

@@ -7,6 +7,8 @@ No change to the cluster can fix it. That SDK accepts a manifest only under the 
 - Sign with that round's key. It is retired, and may have been stolen, so it must sign nothing new. Later SDKs also refuse it for a new version.
 - Name a round of the newest key. No such round is published yet, so `wait_for_teacher` would return the retraction as the teacher of a round whose uploads it lacks.
 
+A third option was tried on a restored cluster's documents with that SDK's verifier: the authority also endorses the newest key from the retraction's round on. The retraction then verified, but that round's earlier manifest and its receipt no longer did, because the SDK has one key per round. It stores the endorsement for ever, so the attempt replaces a temporary refusal with a permanent one.
+
 The failure is a refusal, and ends with the next version or an upgrade of the SDK.
 
 `test_released_sdk_downloads_a_retraction_that_follows_a_restore` in `tests/upgrade/test_released_sdk_retraction.py` is expected to fail.

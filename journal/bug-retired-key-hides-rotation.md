@@ -26,6 +26,8 @@ relay the real one.
 
 **Tests.** `test_credentials_issued_after_a_rotation_never_trust_the_retired_key` in
 `tests/admin/test_stolen_credentials.py`. `tests/client/test_leaked_signing_key.py` is expected to fail.
+Its `test_relay_with_a_replaced_certificate_receives_no_upload` shows that the relay gets the upload even
+after `rotate-keys` and `renew-certificates`, from a site that knows the new key.
 
 With any valid token, a manifest that the retired key has signed also makes version numbers skip,
 and raises an alert. The cluster cannot tell it from a version that a rollback has lost, whose
