@@ -44,7 +44,7 @@ Rounding to the nearest level of a split row gave 531 wrong labels with those th
 
 A replay of such an upload must set `vote_versions` and `fixed_ranges`, also if no range saturates. A block with several source blocks has coarser levels.
 
-Split rows are a new stored format, and are coarser: in a converted first version, the mean error of the common class is 0.22 logits, against 0.19 with one range and 0.12 without a conversion. Positives whose votes were saturated are now withheld as without a conversion, also where their saturated level happened to be right.
+Split rows are a new stored format. If all rows of 1,000,000 images and 20 findings are split, their ranges and encoding take 1.6 CPU seconds. They are also coarser: in a converted first version, the mean error of the common class is 0.22 logits, against 0.19 with one range and 0.12 without a conversion. Positives whose votes were saturated are now withheld as without a conversion, also where their saturated level happened to be right.
 
 ## Test
 
