@@ -11,10 +11,11 @@ from petrel.protocol.history_messages import FindingSummary, TeacherAlert
 from petrel.server.history.onsets import find_onset_version
 
 
-def estimate_onset(kind, field, values, retracted=()):
+def estimate_onset(kind, field, values, retracted=(), is_baseline_accepted=False):
     versions = [
         SimpleNamespace(
             version=number,
+            baseline_version=-1 if is_baseline_accepted and not number else 0,
             is_retracted=number in retracted,
             findings=[FindingSummary("Mass", 1, 0, auroc=0.9, **{field: value})],
         )
@@ -75,3 +76,13 @@ def test_one_low_drift_value_does_not_predate_a_sudden_change():
 def test_gradual_change_before_a_sudden_one_is_included():
     drifts = [0.0] + [0.0136] * 25 + [0.02, 0.03, 0.04, 0.05, 0.06, 0.27]
     assert estimate_onset("drift", "drift", drifts) == 26
+
+
+@pytest.mark.parametrize(
+    ("figure", "healthy_value", "changed_value"),
+    [("drift", 0.005, 0.33), ("odds_drift", 1.05, 11), ("shift_drift", 0.01, 0.4)],
+)
+def test_accepted_drift_does_not_date_the_next_one(figure, healthy_value, changed_value):
+    healthy = healthy_value + np.random.default_rng(0).uniform(0, 0.003, 20)
+    values = [2 * changed_value, *healthy, *np.linspace(healthy_value, changed_value, 7)[1:]]
+    assert estimate_onset("drift", figure, values, is_baseline_accepted=True) == 21

@@ -94,3 +94,14 @@ def test_prune_is_refused_until_a_lost_retraction_is_repeated(network):
     run_operator_command(network, "teacher", "prune", "--keep=1", exit_code=1)
     check_retraction(network, "lost_retraction")
     assert "lost_retraction" not in [each.key for each in network.operator.get_status().problems]
+
+
+def test_retraction_can_be_repeated_after_a_prune_of_its_restored_version(network):
+    for _ in range(3):
+        network.publish_round(change=lambda _, values: values[:, ::-1])
+        replacement = network.operator.retract_teachers(4, "test")
+        assert replacement.sha256 == network.healthy_manifest.sha256
+        assert replacement.retractions[-1].restored_version == 3
+        wait_for_histories(network.cluster)
+        run_operator_command(network, "teacher", "prune", "--keep=1")
+        assert is_pruned(network, 3)

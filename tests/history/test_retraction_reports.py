@@ -18,6 +18,13 @@ def network(tmp_path):
         yield network
 
 
+def set_inverted_reference_labels(network, source_column=1, image_count=150):
+    scores = create_predictions(SHAPE, 0)[:, source_column]
+    labels = np.column_stack([np.full(len(scores), np.nan), scores < np.median(scores)])
+    labels[image_count:] = np.nan
+    network.operator.set_reference_labels(labels)
+
+
 def list_inversion_onsets(network):
     wait_for_histories(network.cluster)
     alerts = network.operator.get_status().alerts
@@ -29,13 +36,10 @@ def test_inversion_is_dated_before_the_reference_labels_and_outlasts_a_later_ret
     network, onset_version
 ):
     for _ in range(1, onset_version):
-        network.publish_round(change=lambda _, values: values * [1, np.nan])
+        network.publish_round(change=omit_second_finding)
     for _ in range(onset_version, 6):
         network.publish_round()
-    scores = create_predictions(SHAPE, 0)[:, 1]
-    labels = np.column_stack([np.full(len(scores), np.nan), scores < np.median(scores)])
-    labels[150:] = np.nan
-    network.operator.set_reference_labels(labels)
+    set_inverted_reference_labels(network)
     assert network.publish_round() == 6
     assert list_inversion_onsets(network) == [onset_version]
 
@@ -59,3 +63,69 @@ def test_status_lists_an_added_finding_that_a_replacement_withholds(network):
     reports = operator.get_status().findings
     assert [report.coverage for report in reports] == replacement.coverage
     assert "added" in find_problem(network, "withheld:retraction").title
+
+
+def omit_second_finding(_, values):
+    return values * [1, np.nan]
+
+
+def invert_last_finding(_, values):
+    return np.column_stack([values[:, :-1], 1 - values[:, -1]])
+
+
+def list_alerts(network):
+    wait_for_histories(network.cluster)
+    return {(alert.kind, alert.finding) for alert in network.operator.get_status().alerts}
+
+
+def test_inversion_is_dated_before_a_version_that_withholds_its_finding(network):
+    for _ in range(3):
+        network.publish_round()
+    network.publish_round(change=omit_second_finding)
+    set_inverted_reference_labels(network)
+    network.publish_round()
+    assert list_inversion_onsets(network) == [1]
+
+
+def test_retracted_first_labels_of_a_finding_are_no_baseline(network):
+    for _ in range(4):
+        network.publish_round(change=omit_second_finding)
+    version = network.publish_round(change=invert_last_finding)
+    wait_for_histories(network.cluster)
+    network.operator.retract_teachers(version, "test")
+    network.publish_round()
+    assert list_alerts(network) == set()
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_version_after_a_replacement_is_compared_with_the_last_unretracted_labels(
+    network, is_reordered
+):
+    operator = network.operator
+    for _ in range(4):
+        network.publish_round()
+    if is_reordered:
+        image_ids = join_image_ids(OLD_IDS[::-1])
+        operator.update_proxy_set(operator.prepare_proxy_set_update(image_ids, OLD_FINDINGS[::-1]))
+    network.publish_round(change=omit_second_finding)
+    for _ in range(2):
+        version = network.publish_round(change=invert_last_finding)
+        assert ("sudden_change", "finding-01") in list_alerts(network)
+        operator.retract_teachers(version, "test")
+    network.publish_round()
+    assert list_alerts(network) == set()
+
+
+def test_corrected_reference_labels_report_an_inversion_once(network):
+    set_inverted_reference_labels(network, source_column=0)
+    for _ in range(4):
+        network.publish_round()
+    assert list_inversion_onsets(network) == []
+    set_inverted_reference_labels(network)
+    version = network.publish_round()
+    assert list_inversion_onsets(network) == [1]
+
+    network.operator.accept_teacher(version)
+    set_inverted_reference_labels(network, image_count=160)
+    network.publish_round()
+    assert list_inversion_onsets(network) == []

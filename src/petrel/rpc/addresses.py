@@ -29,7 +29,10 @@ def resolve_bind_host(bind_host: str) -> str:
     if bind_host == EVERY_ADDRESS and not socket.has_dualstack_ipv6():
         return "0.0.0.0"
     family = socket.AF_INET6 if ":" in bind_host else socket.AF_INET
-    return str(socket.getaddrinfo(bind_host, None, family)[0][4][0])
+    try:
+        return str(socket.getaddrinfo(bind_host, None, family)[0][4][0])
+    except (socket.gaierror, UnicodeError) as error:
+        raise OSError(f"bind_host {bind_host!r} has no IP address: {error}") from error
 
 
 def create_listening_socket(bind_host: str, port: int, backlog: int) -> socket.socket:

@@ -168,6 +168,11 @@ class NodeDirectory:
         self.path = path
         try:
             self.config = msgspec.toml.decode((path / CONFIG_FILE).read_bytes(), type=NodeConfig)
+        except (OSError, UnicodeError, msgspec.DecodeError) as error:
+            raise ConfigError(
+                f"{path} is not a valid node directory: {CONFIG_FILE}: {error}"
+            ) from error
+        try:
             self.secrets = read_secrets(path)
             self.settings = msgspec.json.decode((path / SETTINGS_FILE).read_bytes(), type=Settings)
         except (OSError, msgspec.DecodeError) as error:

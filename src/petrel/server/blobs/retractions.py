@@ -25,7 +25,10 @@ async def complete_retractions(
 async def find_restored_version(
     archive: Archive, snapshot: Snapshot, latest: Manifest, first_version: int
 ) -> Version | None:
-    """Return the last version before `first_version` that is not retracted, if any."""
+    """Return the last version before `first_version` that is not retracted, if any.
+
+    If that one is pruned, return its last replacement, which has the same labels.
+    """
     latest = await complete_retractions(archive, snapshot, latest)
     number: int | None = first_version
     while number is not None:
@@ -40,10 +43,24 @@ async def find_restored_version(
             raise ApiError(ErrorCode.NO_TEACHER, f"version {number} is not published")
         if number < first_version and latest.find_retraction(number) is None:
             if number < (first_kept := publication.get_first_kept_version(snapshot)):
+                replacement = await _find_last_replacement(archive, snapshot, latest, number)
+                if replacement and replacement.manifest.version >= first_kept:
+                    return replacement
                 raise ConflictError(
                     f"version {number} would be restored, but the versions before "
                     f"{first_kept} are pruned; retract version 1 to withhold every label"
                 )
             return version
         number = version.manifest.parent_version
+    return None
+
+
+async def _find_last_replacement(
+    archive: Archive, snapshot: Snapshot, latest: Manifest, restored_number: int
+) -> Version | None:
+    for retraction in reversed(latest.retractions):
+        if retraction.restored_version == restored_number:
+            [child, *_] = await archive.list_manifests(snapshot, retraction.last_version + 1)
+            if child.parent_version == retraction.last_version:
+                return await archive.find_version(snapshot, child.version)
     return None

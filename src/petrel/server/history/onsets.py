@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 import numpy as np
+from msgspec.structs import replace
 
 from petrel.protocol.history_messages import TeacherAlert, VersionSummary
 from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO, MAX_SHIFT
@@ -22,6 +23,9 @@ def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) 
     """`versions` run from the baseline to the one that raised `alert`."""
     rows = [(v, f) for v in versions for f in v.findings if f.finding == alert.finding]
     findings = [finding for _, finding in rows]
+    if rows[0][0].baseline_version != versions[-1].baseline_version:
+        # The figures of an accepted version refer to the baseline that it replaced.
+        findings[0] = replace(findings[0], drift=0.0, odds_drift=1.0, shift_drift=0.0)
     values: list[float | None]
     if alert.kind == "falling_score":
         losses = accumulate(-(finding.auroc_change or 0) for finding in findings)

@@ -4,8 +4,9 @@ The limits leave a margin above what healthy, distilling sites reach (journal/hi
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from statistics import NormalDist
 from typing import NamedTuple
 
@@ -101,6 +102,8 @@ class Baseline(Struct, frozen=True):
     """The earlier baseline since which the best scores count, after a change of the rule; or 0."""
     remaining_restart_count: int = 0
     """Of the versions with a label that the baseline still follows after a change of the rule."""
+    inverted_findings: frozenset[str] = frozenset()
+    """Those whose last score contradicted the reference labels of its time."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -152,22 +155,47 @@ def is_replacement(manifest: Manifest) -> bool:
     return manifest.find_retraction(manifest.parent_version or 0) is not None
 
 
+def get_coverage_by_finding(manifest: Manifest) -> dict[str, float]:
+    return dict(zip(manifest.findings, manifest.coverage, strict=True))
+
+
+def select_label_sources(replacement: Manifest, earlier: list[Manifest]) -> Iterator[Manifest]:
+    """Yield, newest first, each of `earlier` that covers more of a finding than all later ones."""
+    max_shares = get_coverage_by_finding(replacement)
+    min_gain = MAX_IGNORED_MOVE_COUNT / SAMPLE_IMAGE_COUNT
+    for manifest in reversed(earlier):
+        shares = get_coverage_by_finding(manifest).items()
+        if higher := {f: share for f, share in shares if share > max_shares.get(f, 1) + min_gain}:
+            max_shares |= higher
+            yield manifest
+
+
 def summarize_coverage(manifest: Manifest) -> list[FindingSummary]:
     provisional = manifest.provisional_coverage or [0.0] * len(manifest.findings)
     return list(map(FindingSummary, manifest.findings, manifest.coverage, provisional))
 
 
 def assess_version(
-    baseline: Baseline, manifest: Manifest, codes: Codes, reference: Reference | None
+    baseline: Baseline,
+    manifest: Manifest,
+    codes: Codes,
+    reference: Reference | None,
+    unretracted_samples: Sequence[Codes] = (),
 ) -> Assessment:
-    """`codes` is the version's sample. The result has the baseline of the next version."""
+    """`codes` is the version's sample. The result has the baseline of the next version.
+
+    For a replacement, `unretracted_samples` has earlier labels of its withheld cells, newest first.
+    """
     previous = _load_codes(baseline.previous_codes, codes)
     is_restored = is_replacement(manifest)
     has_same_rule = baseline.algorithm_version == manifest.algorithm_version
     has_labels = bool((codes != NAN_CODE).any())
     baseline = _discard_outdated(baseline, manifest, reference)
     best_versions = dict(baseline.best_versions)
+    last_codes = reduce(_fill_withheld, unretracted_samples if is_restored else [previous], codes)
     base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
+    if is_restored:
+        base[last_codes == NAN_CODE] = NAN_CODE
     noise_levels = dict(baseline.noise_levels)
     best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
     scored = (
@@ -175,6 +203,10 @@ def assess_version(
         if reference
         else None
     )
+    # An inversion is reported once, so that `teacher accept` ends its alert. A retraction can end
+    # the alert too, so the labels that follow it are assessed again.
+    keeps_inversions = reference and has_same_rule and not is_restored
+    inverted = baseline.inverted_findings if keeps_inversions else frozenset()
     summaries, alerts = [], list[TeacherAlert]()
     for index, summary in enumerate(summarize_coverage(manifest)):
         finding, column = summary.finding, codes[:, index]
@@ -204,14 +236,10 @@ def assess_version(
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
             current, earlier = reference.codes[positions, index], best[positions, index]
-            # An inversion is reported once, so that `teacher accept` ends its alert. A
-            # retraction can end the alert too, so its replacement is assessed again.
-            was_inverted = not is_restored and _describe_inversion(
-                scored[positions, index], is_positive
-            )
-            is_known = was_inverted and has_same_rule and (previous[:, index] != NAN_CODE).any()
-            inversion = None if is_known else _describe_inversion(current, is_positive)
+            is_known = finding in inverted
+            inversion = _describe_inversion(current, is_positive)
             if score := _score_labels(current, is_positive):
+                inverted = inverted | {finding} if inversion else inverted - {finding}
                 pair = _score_shared_cells(current, scored[positions, index], is_positive)
                 shared, previous_score = pair or (score, score)
                 summary = replace(
@@ -225,17 +253,18 @@ def assess_version(
             best[positions, index], fall = _compare_scores(current, earlier, is_positive)
             if score and ((best[positions, index] == current) | (current == NAN_CODE)).all():
                 best_versions[finding] = manifest.version
-            details["falling_score"] = fall or inversion
+            details["falling_score"] = fall or (None if is_known else inversion)
         summaries.append(summary)
         alerts += _list_alerts(details, finding, manifest.version)
     successor = replace(
         baseline,
         codes=base.tobytes(),
         previous_version=manifest.version,
-        previous_codes=(codes if is_restored else _fill_withheld(codes, previous)).tobytes(),
+        previous_codes=last_codes.tobytes(),
         version_count=baseline.version_count + has_labels,
         remaining_restart_count=max(0, baseline.remaining_restart_count - has_labels),
         best_versions=best_versions,
+        inverted_findings=inverted,
         noise_levels=noise_levels,
         reference_indices=reference.labels.image_indices.astype("<i8").tobytes()
         if reference

@@ -1,10 +1,12 @@
 """Records and lists the history of versions. It reads only what was published."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import groupby
 
 import msgspec
+import numpy as np
 import structlog
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import history, publication, records
 from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
 from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
+from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.history_messages import (
     FindingSummary,
@@ -186,23 +189,51 @@ class VersionRecorder:
 
         if not await is_inverted(manifest):
             return alert
-        manifest = await complete_retractions(self.archive, snapshot, manifest)
-        earlier = [
-            each
-            for each in await self.archive.list_manifests(snapshot)
-            if each.version < alert.version and not manifest.find_retraction(each.version)
-        ]
+        unretracted = await self._list_unretracted(snapshot, manifest)
+        earlier = [each for each in unretracted if each.version < alert.version]
         first_kept_version = publication.get_first_kept_version(snapshot)
         kept = [each for each in earlier if each.version >= first_kept_version]
-        index, step = len(kept), 1
+        # A version that withholds the finding has the state of the version before it.
+        scored = [each for each in kept if quality.get_coverage_by_finding(each).get(alert.finding)]
+        index, step = len(scored), 1
         while step:
-            if step <= index and await is_inverted(kept[index - step]):
+            if step <= index and await is_inverted(scored[index - step]):
                 index, step = index - step, 2 * step
-                alert = replace(alert, version=kept[index].version)
+                alert = replace(alert, version=scored[index].version)
             else:
                 step //= 2
         # A pruned version cannot be restored.
-        return replace(alert, version=earlier[0].version) if earlier and not index else alert
+        can_restore = not earlier or (kept and kept[0].version < alert.version)
+        return alert if can_restore else replace(alert, version=earlier[0].version)
+
+    async def _list_unretracted(self, snapshot: Snapshot, manifest: Manifest) -> list[Manifest]:
+        """Return the versions before `manifest` that it does not retract, oldest first."""
+        manifest = await complete_retractions(self.archive, snapshot, manifest)
+        return [
+            each
+            for each in await self.archive.list_manifests(snapshot)
+            if each.version < manifest.version and not manifest.find_retraction(each.version)
+        ]
+
+    async def _read_unretracted_samples(
+        self, snapshot: Snapshot, baseline: Baseline, replacement: Manifest
+    ) -> list[Codes]:
+        """Return earlier samples that have labels which `replacement` withholds, newest first."""
+        first_kept_version = publication.get_first_kept_version(snapshot)
+        unretracted = await self._list_unretracted(snapshot, replacement)
+        kept = [each for each in unretracted if each.version >= first_kept_version]
+        samples, indices = [], baseline.get_image_indices()
+        for source in quality.select_label_sources(replacement, kept):
+            with suppress(LostFileError, UnavailableError):
+                if source.proxy_set == replacement.proxy_set:
+                    samples.append(await read_teacher_rows(self.codes, source, indices))
+                elif mapping := await self._load_mapping(source.proxy_set, replacement):
+                    rows = mapping.rows[indices]
+                    codes = await read_teacher_rows(self.codes, source, rows.clip(min=0))
+                    positions = np.where(rows < 0, -1, np.arange(len(rows)))
+                    sample_mapping = CellMapping(positions, mapping.columns)
+                    samples.append(sample_mapping.convert_cells(codes, NAN_CODE))
+        return samples
 
     async def _find_inversions(self, snapshot: Snapshot, manifest: Manifest) -> set[str]:
         """Return the findings that contradict the reference labels; none if a file is missing."""
@@ -223,8 +254,13 @@ class VersionRecorder:
             try:
                 codes = await read_teacher_rows(self.codes, manifest, baseline.get_image_indices())
                 reference = await self._read_reference(snapshot, manifest)
+                samples = (
+                    await self._read_unretracted_samples(snapshot, baseline, manifest)
+                    if quality.is_replacement(manifest)
+                    else []
+                )
                 return await run_on_cpu(
-                    quality.assess_version, baseline, manifest, codes, reference
+                    quality.assess_version, baseline, manifest, codes, reference, samples
                 )
             except LostFileError:
                 pass

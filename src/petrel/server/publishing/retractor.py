@@ -54,7 +54,9 @@ class Retractor:
         )
         acknowledgements = await self._blobs.distribute_blobs(names)
         privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
-        restored_number = restored.manifest.version if restored else None
+        restored_number = state_number = restored.manifest.version if restored else None
+        if restored and restored.manifest.version >= first_version:
+            restored_number = restored.manifest.retractions[-1].restored_version
         retraction = Retraction(first_version, latest.version, restored_number, reason)
         source = restored.manifest if restored else latest
         manifest = replace(
@@ -70,7 +72,7 @@ class Retractor:
             **describe_files(digests, proxy_set),
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
-        return Version(document, digests.files["residuals"], restored_number), acknowledgements
+        return Version(document, digests.files["residuals"], state_number), acknowledgements
 
     async def _write_files(
         self, state_file: BlobWriter | None, parent: ParentState, round_number: int
