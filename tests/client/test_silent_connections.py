@@ -14,12 +14,12 @@ import pytest
 from petrel import Client
 from petrel.client import transport, upload_transfer
 from petrel.client.endpoint import Endpoint
-from petrel.protocol.upload_body import build_votes_body
+from petrel.protocol.upload_body import SALT_SIZE, build_votes_body
 from tests.client.network import create_predictions
 
 PREDICTIONS = create_predictions(2000)
 MAX_RECOVERY_SECONDS = 25
-BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
+BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T, salt=bytes(SALT_SIZE)))
 
 
 class RelayedConnection(socketserver.BaseRequestHandler):

@@ -67,7 +67,9 @@ def test_installed_client_completes_a_round(
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
     receipt = json.loads(run_petrel("upload", "predictions.npy", "--json").stdout)
     with Client(credentials) as client:
-        body = build_votes_body(PREDICTIONS.astype(np.float16).T, client.get_site().rounding_phase)
+        site = client.get_site()
+    salt = bytes.fromhex(site.upload_salt)
+    body = build_votes_body(PREDICTIONS.astype(np.float16).T, site.rounding_phase, salt=salt)
     assert receipt["sha256"] == hashlib.sha256(body).hexdigest()
     expected = network.publish_round()
     download = run_petrel("download", "--output=t.npy", f"--wait-for-round={receipt['round']}")

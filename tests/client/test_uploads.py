@@ -17,11 +17,11 @@ from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
 from petrel.client import transport, upload, upload_transfer
 from petrel.protocol.codes import encode_by_finding
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.upload_body import build_codes_body, build_votes_body
+from petrel.protocol.upload_body import SALT_SIZE, build_codes_body, build_votes_body
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
 PREDICTIONS = create_predictions(1000)
-BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
+BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T, salt=bytes(SALT_SIZE)))
 GATEWAY_PAGE = b"<html><body><h1>Gateway error</h1></body></html>"
 
 

@@ -102,7 +102,7 @@ def test_archived_key_with_another_body_is_refused(uploaders, receipts):
     assert caught.value.code is ErrorCode.IDEMPOTENCY_KEY_REUSED
 
 
-@expect_failure("a receipt has the unsalted SHA-256 of the upload")
+@expect_failure("a receipt has the SHA-256 of the body, and a plain array has no salt")
 def test_receipt_does_not_reveal_the_last_unknown_score(uploaders, receipts):
     scores = np.random.default_rng(0).random(SHAPE, np.float32)
 

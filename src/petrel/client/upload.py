@@ -69,12 +69,16 @@ def build_body(
     predictions: Predictions, site: SiteInfo, pending_digests: set[str], is_later_set: bool = False
 ) -> bytes:
     """The cluster converts a body of a later set than the round's, and would round votes twice."""
-    votes = build_votes_body(predictions.probabilities, site.rounding_phase, site.vote_version)
+    salt = bytes.fromhex(site.upload_salt)
+    votes = build_votes_body(
+        predictions.probabilities, site.rounding_phase, site.vote_version, salt
+    )
     if pending_digests:
         # Release 0.1.0 sent 8-bit codes, 0.2.0 had no rounding phase, and 0.3.0 had vote version 1.
         codes, probabilities = predictions.codes, predictions.probabilities
         for body in (
             votes,
+            build_array_body(probabilities, salt),
             build_array_body(probabilities),
             build_codes_body(codes),
             build_votes_body(probabilities, rounding_phase=0, vote_version=1),
@@ -82,7 +86,7 @@ def build_body(
         ):
             if hashlib.sha256(body).hexdigest() in pending_digests:
                 return body
-    return build_array_body(predictions.probabilities) if is_later_set else votes
+    return build_array_body(predictions.probabilities, salt) if is_later_set else votes
 
 
 def upload_body(

@@ -54,7 +54,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
 
     `proxy_set` is the `id` of the set that the site last accepted. `rounding_phase` shifts the
     ranges of the site's 4-bit votes, and never changes. `vote_version` is the newest version of
-    those votes that the cluster reads.
+    those votes that the cluster reads. `upload_salt` is hexadecimal, secret and constant. In an
+    upload's body, it keeps the receipt's digest from confirming a guess of the scores.
     """
 
     site: str
@@ -63,6 +64,7 @@ class SiteInfo(msgspec.Struct, frozen=True):
     proxy_set: str | None = None
     rounding_phase: int = 0
     vote_version: int = 1
+    upload_salt: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})?$")] = ""
 
 
 class ArrayOrder(msgspec.Struct, frozen=True):

@@ -5,6 +5,7 @@
   abstains on it throughout), then the 8-bit codes of the contained findings, one row per image.
 - VOTES_MEDIA_TYPE: VOTES_MAGIC, the same flags, then each block of `petrel.protocol.votes`,
   transposed: four rows with the bytes of the ranges, then one row per pair of images.
+  SALTED_VOTES_MAGIC and SALT_SIZE ignored bytes may replace VOTES_MAGIC.
 """
 
 import io
@@ -25,6 +26,8 @@ CODES_MEDIA_TYPE = "application/vnd.petrel.codes"
 CODES_MAGIC = b"PETRELC1"
 VOTES_MEDIA_TYPE = "application/vnd.petrel.votes"
 VOTES_MAGIC = b"PETRELV1"
+SALTED_VOTES_MAGIC = b"PETRELV2"
+SALT_SIZE = 32
 MAGIC_BY_MEDIA_TYPE = {CODES_MEDIA_TYPE: CODES_MAGIC, VOTES_MEDIA_TYPE: VOTES_MAGIC}
 MAX_HEADER_BYTES = 4096
 
@@ -102,11 +105,14 @@ def build_codes_body(codes: Codes) -> bytes:
 
 
 def build_votes_body(
-    probabilities: Probabilities, rounding_phase: int = 0, vote_version: int = votes.VOTE_VERSION
+    probabilities: Probabilities,
+    rounding_phase: int = 0,
+    vote_version: int = votes.VOTE_VERSION,
+    salt: bytes = b"",
 ) -> bytes:
     """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
     is_contained = ~votes.find_abstained_rows(probabilities)
-    parts = [VOTES_MAGIC, is_contained.tobytes()]
+    parts = [SALTED_VOTES_MAGIC + salt if salt else VOTES_MAGIC, is_contained.tobytes()]
     step = votes.get_block_image_count(*probabilities.shape[::-1])
     for start in range(0, probabilities.shape[1], step):
         block = probabilities[is_contained, start : start + step]
@@ -114,14 +120,20 @@ def build_votes_body(
     return b"".join(parts)
 
 
-def build_array_body(probabilities: Probabilities) -> bytes:
+def build_array_body(probabilities: Probabilities, salt: bytes = b"") -> bytes:
     """Serialize `probabilities` [finding, image] as `.npy`, in the same bytes with every NumPy."""
     values = np.where(np.isnan(probabilities), np.nan, np.abs(probabilities)).astype("<f2").T
-    return build_labels_header(*values.shape) + values.tobytes()
+    header = build_labels_header(*values.shape)
+    if salt:
+        fields = header[header.index(b"{") : -1] + b"# " + salt.hex().ljust(126).encode() + b"\n"
+        header = npy_format.magic(1, 0) + len(fields).to_bytes(2, "little") + fields
+    return header + values.tobytes()
 
 
 def get_media_type(body: bytes) -> str:
     """Return the media type of a body that this module has built."""
+    if body.startswith(SALTED_VOTES_MAGIC):
+        return VOTES_MEDIA_TYPE
     media_types = (name for name, magic in MAGIC_BY_MEDIA_TYPE.items() if body.startswith(magic))
     return next(media_types, "application/octet-stream")
 
@@ -150,9 +162,10 @@ def read_npy_header(stream: io.BytesIO) -> tuple[tuple[int, ...], bool, np.dtype
 
 def _parse_compact_header(prefix: bytes, media_type: str, shape: tuple[int, int]) -> BodyHeader:
     magic, finding_count = MAGIC_BY_MEDIA_TYPE[media_type], shape[1]
-    size = len(magic) + finding_count
-    flags = prefix[len(magic) : size]
-    if not prefix.startswith(magic) or len(flags) < finding_count or max(flags) > 1:
+    is_salted = media_type == VOTES_MEDIA_TYPE and prefix.startswith(SALTED_VOTES_MAGIC)
+    size = len(magic) + (SALT_SIZE if is_salted else 0) + finding_count
+    flags = prefix[size - finding_count : size]
+    if not (is_salted or prefix.startswith(magic)) or len(flags) < finding_count or max(flags) > 1:
         raise ApiError(
             ErrorCode.INVALID_FORMAT,
             f"a body of type {media_type} must start with {magic.decode()} and "

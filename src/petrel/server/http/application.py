@@ -65,7 +65,7 @@ def _create_handlers(services: Services, actions: OperatorActions) -> list[objec
     reporter = services.node_reporter
     return [
         ProbeHandlers(services.health),
-        ProxySetHandlers(config.cluster_id, store, proxy_sets, services.blobs, get_time),
+        ProxySetHandlers(config.cluster_id, store, proxy_sets, services.blobs, keyring, get_time),
         RoundHandlers(store, services.receipts, services.keys, get_time),
         UploadHandlers(
             store,

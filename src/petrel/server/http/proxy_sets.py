@@ -24,6 +24,7 @@ from petrel.server.http.access import ALL_ROLES, SITES, Caller
 from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
 from petrel.server.http.routes import route
 from petrel.server.proxy_sets import ProxySets, get_image_ids_name
+from petrel.storage.encryption import Keyring
 
 ANONYMOUS_SDK_USER_AGENT = "python-urllib3/"
 LOST_HISTORY_TABLES: list[Table[Any]] = [records.LOST_HISTORIES, records.FORK]
@@ -44,6 +45,7 @@ class ProxySetHandlers:
     store: MetadataStore
     proxy_sets: ProxySets
     blobs: ReplicatedBlobs
+    keyring: Keyring
     get_time: Callable[[], datetime]
 
     @route("GET", "/v1/proxy-set", ALL_ROLES)
@@ -123,8 +125,11 @@ class ProxySetHandlers:
         signature = latest.manifest.signature if latest else None
         proxy_sets = self.proxy_sets.list_sets()
         round_number = get_current_round_number(self.store.snapshot)
+        # A retry after a rotation must have the same body, so the first secret applies.
+        salts = self.keyring.compute_digests("upload salt", caller.name)
         return SiteStatus(
             *(caller.name, self.cluster_id, approved, accepted.id, phase, VOTE_VERSION),
+            upload_salt=salts[min(salts)].hex(),
             current_proxy_set=current,
             latest_signature=signature,
             array_order=array_orders.get_array_order(self.store.snapshot, proxy_sets, caller.name),
