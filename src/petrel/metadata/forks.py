@@ -19,6 +19,7 @@ from petrel.metadata.lost_changes import describe_lost_proxy_set, describe_outda
 from petrel.metadata.lost_privacy import cover_earlier_rollback, revise_rho
 from petrel.metadata.lost_retractions import record_lost_retraction
 from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
+from petrel.metadata.proxy_sets import keep_updates_pending
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import (
@@ -100,7 +101,9 @@ def record_lost_version(
     if not (is_acknowledged or (recorded and recorded.manifest)):
         last_used_round = max(round_.number, fork.manifest.round)
         last_round = high_water_marks.skip_numbers(last_used_round, fork.detected_at)
-        _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
+        opened = _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
+        if opened and transaction.get(records.PAUSE):
+            keep_updates_pending(transaction, round_, opened)
     return is_acknowledged
 
 
@@ -319,24 +322,27 @@ def get_name(lost: LostHistory) -> str:
 
 def _renumber_empty_round(
     transaction: Transaction, last_lost_round: int, rule: RoundRule, now: datetime
-) -> None:
+) -> Round | None:
+    """Return the round that opens, if any."""
     round_ = get_newest_round(transaction.snapshot)
     transaction.require_unchanged(records.ROUNDS, round_.number)
     has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
     if round_.number <= last_lost_round and not has_receipts:
-        _abandon_round(transaction, round_, last_lost_round + 1, rule, now)
+        return _abandon_round(transaction, round_, last_lost_round + 1, rule, now)
+    return None
 
 
 def _abandon_round(
     transaction: Transaction, round_: Round, next_number: int, rule: RoundRule, now: datetime
-) -> None:
-    """If the round was open, the round `next_number` opens."""
+) -> Round | None:
+    """If the round was open, open and return the round `next_number`."""
     abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
     transaction.put(records.ROUNDS, round_.number, abandoned)
     transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
     if round_.is_open:
         transaction.require_unchanged(records.SETTINGS)
-        open_round(transaction, next_number, get_settings(transaction.snapshot), rule, now)
+        return open_round(transaction, next_number, get_settings(transaction.snapshot), rule, now)
+    return None
 
 
 def _replace_lost_key(

@@ -1,8 +1,11 @@
 """Signs that an operator has yet to repeat changes which a restore or a rollback has undone."""
 
+from itertools import pairwise
+
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.rounds import get_finding_keys, get_settings
+from petrel.metadata.proxy_sets import list_proxy_sets, select_used_sets
+from petrel.metadata.rounds import get_finding_keys, get_newest_round, get_settings
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import list_weakened_settings
 
@@ -32,19 +35,17 @@ def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> 
         for name in list_weakened_settings(get_settings(snapshot), round_.settings):
             if name not in ("round.period_seconds", "round.window_seconds"):
                 return f"Round {round_.number} has an earlier value of {name}"
-        labels = snapshot.get(records.NEXT_REFERENCE_LABELS)
-        has_newest_set = round_.proxy_set_number >= snapshot.count_records(records.PROXY_SETS) - 1
-        if has_newest_set and round_.reference_labels_id != (labels.id if labels else None):
+        if _has_replaced_labels(snapshot, round_):
             return f"Round {round_.number} has earlier reference labels"
     return None
 
 
 def describe_withdrawn_images(snapshot: Snapshot, round_: records.Round) -> str | None:
-    proxy_sets = sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
-    if proxy_sets:
-        own, newest = proxy_sets[round_.proxy_set_number], proxy_sets[-1]
-        added_count = newest.image_key_count - own.image_key_count
-        if own.id != newest.id and newest.image_count < own.image_count + added_count:
+    if not (proxy_sets := list_proxy_sets(snapshot)):
+        return None
+    applied_sets = [*select_used_sets(proxy_sets, get_newest_round(snapshot)), proxy_sets[-1]]
+    for earlier, later in pairwise(applied_sets):
+        if earlier.number >= round_.proxy_set_number and _withdraws_images(earlier, later):
             return f"Round {round_.number} has images that an update has withdrawn since"
     return None
 
@@ -53,6 +54,24 @@ def is_recovery_unconfirmed(snapshot: Snapshot) -> bool:
     """Whether revoked tokens may work, and other lost changes may be missing."""
     pause = snapshot.get(records.PAUSE)
     return snapshot.get(records.FORK) is not None or bool(pause and pause.needs_confirmation)
+
+
+def _withdraws_images(earlier: records.ProxySet, later: records.ProxySet) -> bool:
+    if earlier.id == later.id:
+        return False
+    if later.withdraws_images is not None:
+        return later.withdraws_images
+    return later.image_count - earlier.image_count < later.image_key_count - earlier.image_key_count
+
+
+def _has_replaced_labels(snapshot: Snapshot, round_: records.Round) -> bool:
+    """An update of the proxy set converts the labels, which changes their ID."""
+    labels, origin = snapshot.get(records.NEXT_REFERENCE_LABELS), snapshot.get(records.LABEL_ORIGIN)
+    if round_.reference_labels_id == (labels.id if labels else None):
+        return False
+    if round_.proxy_set_number >= snapshot.count_records(records.PROXY_SETS) - 1 or origin is None:
+        return True
+    return round_.reference_labels_id != origin.label_set_id
 
 
 def _has_withdrawn_votes(snapshot: Snapshot, round_: records.Round, site: records.Site) -> bool:

@@ -20,6 +20,9 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange
 
+MAX_POSTPONED_SET_COUNT = 100
+"""So many updates of one round fit one transaction."""
+
 
 def list_proxy_sets(snapshot: Snapshot) -> list[ProxySet]:
     """Return the sets by number; none until the first one's image IDs are stored."""
@@ -122,6 +125,28 @@ def add_successor(
     change = replace(change, first_round=first_round)
     record_action(transaction, now, actor, "proxy-set.update", **asdict(change))
     return change
+
+
+def keep_updates_pending(transaction: Transaction, abandoned: Round, opened: Round) -> None:
+    """Give `opened` the set of `abandoned`, which it replaces in a recovery.
+
+    The lost history may have undone an update that was pending in `abandoned`.
+    """
+    pending_sets = list_proxy_sets(transaction.snapshot)[abandoned.proxy_set_number + 1 :]
+    if not 0 < len(pending_sets) <= MAX_POSTPONED_SET_COUNT:
+        return
+    for each in pending_sets:
+        postponed = replace(each, first_round=opened.number + 1)
+        transaction.put(records.PROXY_SETS, each.number, postponed)
+    origin = transaction.get(records.LABEL_ORIGIN)
+    if origin is not None and origin.round_number == abandoned.number:
+        transaction.put(records.LABEL_ORIGIN, "", replace(origin, round_number=opened.number))
+    opened = replace(
+        opened,
+        proxy_set_number=abandoned.proxy_set_number,
+        reference_labels_id=abandoned.reference_labels_id,
+    )
+    transaction.put(records.ROUNDS, opened.number, opened)
 
 
 def get_accepted_proxy_set(

@@ -43,8 +43,9 @@ class BlobConfirmation(Struct, frozen=True):
 
 
 class ProxySet(Struct, frozen=True):
-    """One of the cluster's proxy sets. It is never deleted, and only `blob_round` can change.
+    """One of the cluster's proxy sets. It is never deleted.
 
+    Only `blob_round` can change and, if a recovery renumbers the rounds, a future `first_round`.
     An image or a finding has the same *key* in every set. Keys count up in the order of addition,
     so those of set 0 are its rows and columns. `image_key_count` includes withdrawn images.
     """
@@ -60,6 +61,8 @@ class ProxySet(Struct, frozen=True):
     image_ids_sha256: str | None = None
     """None for set 0 until a node or an operator has supplied the file."""
     image_keys_sha256: str | None = None
+    withdraws_images: bool | None = None
+    """Whether it lacks an image of the round before `first_round`. None before format 4."""
 
     @property
     def shape(self) -> tuple[int, int]:

@@ -8,7 +8,7 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import ReferenceLabelSet
-from petrel.metadata.rounds import get_newest_round, list_rounds
+from petrel.metadata.rounds import get_newest_round, list_backlog, list_rounds
 from petrel.protocol.errors import ConflictError
 
 MAX_DELETION_COUNT = 50
@@ -43,7 +43,10 @@ def _replace_origin(
     if origin is not None and origin.round_number == round_.number:
         is_change = origin.label_set_id != label_set_id
     else:
-        is_change = round_.proxy_set_number != proxy_set_number
+        # A recovery compares the labels of a round on an earlier set with the origin.
+        backlog = list_backlog(transaction.snapshot)
+        rounds = [round_] if label_set_id == round_.reference_labels_id else [*backlog, round_]
+        is_change = rounds[0].proxy_set_number != proxy_set_number
     if is_change:
         origin = records.LabelOrigin(round_.number, label_set_id, proxy_set_number)
         transaction.put(records.LABEL_ORIGIN, "", origin)

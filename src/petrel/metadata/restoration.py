@@ -16,6 +16,7 @@ from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import forks, high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.privacy_spending import SpendingBound
+from petrel.metadata.proxy_sets import keep_updates_pending
 from petrel.metadata.rounds import RoundRule, create_round, get_settings, list_backlog, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration, LostHistory, Pause
@@ -172,6 +173,7 @@ def finish_restore(
     transaction.put(records.CLUSTER, "", plan.cluster)
     transaction.put(records.MEMBERSHIP, "", membership)
     settings = get_settings(transaction.snapshot)
-    create_round(transaction, plan.lost.last_round + 1, settings, membership, rule, now)
+    round_ = create_round(transaction, plan.lost.last_round + 1, settings, membership, rule, now)
+    keep_updates_pending(transaction, list_rounds(transaction.snapshot)[-1], round_)
     details = {"backup_created_at": plan.backup_created_at, **asdict(plan.lost)}
     record_action(transaction, now, RESTORE_ACTOR, "backup.restore", **details)

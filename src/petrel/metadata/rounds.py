@@ -185,9 +185,11 @@ def has_outdated_screening(snapshot: Snapshot, round_number: int) -> bool:
 
 def open_round(
     transaction: Transaction, number: int, settings: Settings, rule: RoundRule, now: datetime
-) -> None:
+) -> Round:
     transaction.require_unchanged(records.MEMBERSHIP)
-    create_round(transaction, number, settings, get_membership(transaction.snapshot), rule, now)
+    return create_round(
+        transaction, number, settings, get_membership(transaction.snapshot), rule, now
+    )
 
 
 def create_round(
@@ -197,7 +199,7 @@ def create_round(
     membership: Membership,
     rule: RoundRule,
     now: datetime,
-) -> None:
+) -> Round:
     transaction.require_unchanged(records.ROUNDS, number)
     previous = _get_previous_round(transaction.snapshot, number)
     last_number = max(map(int, transaction.snapshot.get_all(records.ROUNDS)), default=0)
@@ -218,6 +220,7 @@ def create_round(
         proxy_set_number=max(map(int, transaction.get_all(records.PROXY_SETS)), default=0),
     )
     transaction.put(records.ROUNDS, number, round_)
+    return round_
 
 
 def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Observation) -> None:

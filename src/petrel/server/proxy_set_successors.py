@@ -59,6 +59,7 @@ class SuccessorPlanner:
         key_count = newest.image_key_count + int(is_new.sum())
         keys[is_new] = np.arange(newest.image_key_count, key_count)
         key_file = keys.astype(KEY_DTYPE).tobytes()
+        current_keys = await self.proxy_sets.read_image_keys(current)
         record = ProxySet(
             newest.number + 1,
             proxy_set_id,
@@ -70,6 +71,7 @@ class SuccessorPlanner:
             image_ids_name.round_number,
             image_ids_name.sha256,
             hashlib.sha256(key_file).hexdigest(),
+            not (await run_on_cpu(np.isin, current_keys, keys)).all(),
         )
         mapping = await self.compute_mapping(newest, keys, finding_keys)
         change = await run_on_cpu(

@@ -1,0 +1,19 @@
+# A backup between an update and its undoing withdrew images for ever
+
+**Found by** a model that tested the operator's commands.
+
+**How it showed.** A mistaken update kept 500 of 2,000 images, a backup ran, and the update was undone. After a
+restore, undoing it again was refused, because 1,500 images "were withdrawn earlier".
+
+**Cause.** The restore opened its first round with the pending set, before the operator could act.
+
+**Fix.** That round takes the set and the reference labels of the backup's open round, and the update stays pending.
+
+**The same mistake elsewhere.** The evidence of a rollback renumbers an empty round, which also applied a pending
+update. It no longer does while the rounds are paused, which is how the manual says to keep an update undoable.
+The acknowledgement, which follows the repeated changes, still applies it.
+
+**Cost.** If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
+Another pending update applies one round later. Over 100 updates of one round do not fit the transaction, and apply at once.
+
+**Tests.** The last two tests of `tests/admin/test_repeated_updates.py` failed before the fix.

@@ -1,0 +1,105 @@
+"""Proxy-set updates that are repeated or undone after a restore or a rollback."""
+
+import pytest
+
+from petrel.client.errors import ProblemError
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import start_small_network
+from tests.admin.test_lost_changes import CONFIRM, abandon_open_round
+from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
+from tests.admin.test_proxy_set_update import OLD_IDS
+
+pytestmark = pytest.mark.slow
+ADDED_IDS = [f"image-{index:07d}" for index in range(1000, 1010)]
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        set_labels(network, len(OLD_IDS), 200)
+        network.publish_round()
+        yield network
+
+
+def test_images_of_an_undone_update_hide_no_withdrawal(network):
+    for image_ids in (ADDED_IDS + OLD_IDS[10:], OLD_IDS):
+        update_proxy_set(network, image_ids)
+    network.publish_round()
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+
+    update_proxy_set(network, ADDED_IDS + OLD_IDS[10:])
+
+    assert "withdrawn" in run_operator_command(network, *CONFIRM, exit_code=1)
+    with pytest.raises(ProblemError, match="withdrawn"):
+        network.operator.retract_teachers(2, "test")
+    abandon_open_round(network)
+    run_operator_command(network, *CONFIRM)
+
+
+def test_images_of_an_undone_update_are_no_withdrawal(network):
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    for added_ids in (ADDED_IDS, ADDED_IDS[:1]):
+        update_proxy_set(network, OLD_IDS + added_ids)
+
+    run_operator_command(network, *CONFIRM)
+
+    assert network.operator.get_status().pause is None
+
+
+@pytest.mark.parametrize("is_update_first", [False, True])
+def test_repeated_update_hides_no_earlier_reference_labels(network, is_update_first):
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    if not is_update_first:
+        set_labels(network, len(OLD_IDS), 100)
+    update_proxy_set(network, OLD_IDS + ADDED_IDS)
+    if is_update_first:
+        set_labels(network, len(OLD_IDS + ADDED_IDS), 100)
+
+    assert "reference labels" in run_operator_command(network, *CONFIRM, exit_code=1)
+    abandon_open_round(network)
+    run_operator_command(network, *CONFIRM)
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_update_that_is_pending_in_a_backup_can_be_undone(network, is_rollback):
+    run_operator_command(network, "round", "pause")
+    update_proxy_set(network, OLD_IDS[100:])
+    copy_disks(network.cluster) if is_rollback else create_backup(network)
+    update_proxy_set(network, OLD_IDS)
+    run_operator_command(network, "round", "resume")
+    if is_rollback:
+        network.publish_round()
+        [lost] = network.operator.list_teachers(1)
+        roll_back_disks(network.cluster)
+        with pytest.raises(ProblemError, match="history_forked"):
+            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+    else:
+        restore_backup(network, should_resume=False)
+
+    update_proxy_set(network, OLD_IDS)
+
+    if is_rollback:
+        run_operator_command(network, "teacher", "acknowledge-fork")
+    run_operator_command(network, *CONFIRM)
+    abandon_open_round(network)
+    network.publish_round()
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS)
+    assert network.operator.count_reference_labels().image_count == 200
+
+
+def test_update_that_is_pending_in_a_backup_still_withdraws_its_images(network):
+    update_proxy_set(network, OLD_IDS[100:])
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+
+    assert "withdrawn" in run_operator_command(network, *CONFIRM, exit_code=1)
+    abandon_open_round(network)
+    run_operator_command(network, *CONFIRM)
+
+    network.publish_round()
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS) - 100
+    assert "withdrawn earlier" in update_proxy_set(network, OLD_IDS, exit_code=1)
