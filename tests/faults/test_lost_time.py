@@ -34,6 +34,8 @@ pytestmark = pytest.mark.slow
 
 MIN_UPLOADS = 3
 OUTAGE_SECONDS = 4
+ABORT_SECONDS = 4
+"""A gateway normally aborts a failed attempt within this time."""
 
 
 @pytest.fixture(scope="module")
@@ -129,6 +131,33 @@ def test_close_waits_for_the_retry_of_a_lost_attempt(network, fault):
     wait_until(lambda: datetime.now(UTC) > operator.get_round(number).deadline + margin)
     assert network.upload_round([MIN_UPLOADS])[0].round == number
     wait_until(lambda: operator.get_round(number).teacher_version)
+
+
+@pytest.mark.parametrize("fault", ["pause", "worker_and_kill", "worker_and_restart"])
+def test_close_waits_for_a_retry_whatever_the_gateway_does_next(network, fault):
+    cluster, operator, number = network.cluster, network.operator, begin_round(network, 30).round
+    network.upload_round(range(MIN_UPLOADS - 1))
+    send_upload(network, MIN_UPLOADS, 2, number, is_complete=False)
+    with ExitStack() as stack:
+        if fault == "pause":
+            process = psutil.Process(cluster.get_process_id(2))
+            process.suspend()
+            time.sleep(OUTAGE_SECONDS)
+            process.resume()
+        else:
+            for process in find_processes(network, [2], "petrel-bytes"):
+                process.kill()
+            time.sleep(ABORT_SECONDS)
+            cluster.kill_node(2)
+            stack.callback(cluster.wait_until_ready)
+            stack.callback(cluster.start_node, 2)
+        if fault == "worker_and_restart":
+            stack.close()
+        wait_until(partial(try_upload, network, MIN_UPLOADS - 1, number))
+        margin = timedelta(seconds=3)
+        wait_until(lambda: datetime.now(UTC) > operator.get_round(number).deadline + margin)
+        assert network.upload_round([MIN_UPLOADS])[0].round == number
+        network.close_round(number)
 
 
 def test_close_waits_for_the_retry_of_an_attempt_whose_gateway_has_a_hung_etcd(network):

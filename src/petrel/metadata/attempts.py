@@ -92,6 +92,18 @@ def abort_attempt(
         transaction.put(table, site_name, remaining)
 
 
+def store_awaited_retries(
+    transaction: Transaction, gateway_index: int, retries: records.AwaitedRetries | None
+) -> None:
+    """Idempotent."""
+    if transaction.get(records.AWAITED_RETRIES, gateway_index) == retries:
+        return
+    if retries is None:
+        transaction.delete(records.AWAITED_RETRIES, gateway_index)
+    else:
+        transaction.put(records.AWAITED_RETRIES, gateway_index, retries)
+
+
 def commit_attempt(
     transaction: Transaction,
     request: UploadRequest,

@@ -234,6 +234,13 @@ class Closure(Struct, frozen=True):
         return 0 if site_index in self.suspended_indices else int(self.roster_masks[site_index], 16)
 
 
+class AwaitedRetries(Struct, frozen=True):
+    """The sites whose attempts in `round_number` one gateway has recently failed or lost."""
+
+    round_number: int
+    site_names: list[str]
+
+
 class Attempt(Struct, frozen=True):
     """A live attempt. One that is neither listed as live nor named by an upload is aborted."""
 
@@ -361,6 +368,8 @@ CLOSURES = Table("closures", Closure)
 """By round number."""
 ATTEMPTS = Table("attempts", list[Attempt])
 """Per round, by site name, oldest first."""
+AWAITED_RETRIES = Table("awaited-retries", AwaitedRetries)
+"""By gateway index."""
 UPLOADS = Table("uploads", SavedUpload)
 """Per round, by site name."""
 STATISTICS = Table("statistics", str)

@@ -31,6 +31,7 @@ NODE_TABLES: list[Table[Any]] = [
     records.BLOB_CONFIRMATIONS,
     records.EPOCHS,
     records.ATTEMPTS,
+    records.AWAITED_RETRIES,
 ]
 """These describe nodes and their fragments, which a restore replaces."""
 MAX_BATCH_RECORD_COUNT = 100

@@ -337,6 +337,13 @@ def _is_close_due(
         return False
     attempt_lists = snapshot.get_all(records.ATTEMPTS.select_round(round_.number)).values()
     gateways = {attempt.gateway_index for attempts in attempt_lists for attempt in attempts}
+    uploads = records.UPLOADS.select_round(round_.number)
+    gateways |= {
+        int(index)
+        for index, retries in snapshot.get_all(records.AWAITED_RETRIES).items()
+        if retries.round_number == round_.number
+        and not all(snapshot.get_revision(uploads, name) for name in retries.site_names)
+    }
     return schedule.is_deadline_final(round_, observation, gateways)
 
 

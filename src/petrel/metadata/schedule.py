@@ -93,7 +93,7 @@ def update_window(
 
 
 def is_deadline_final(round_: Round, observation: Observation, gateways: set[int]) -> bool:
-    """Whether the deadline has passed for every upload. `gateways` have live attempts.
+    """Whether the deadline has passed for every upload. `gateways` have live or lost attempts.
 
     An upload's own deadline is later by the time for which the cluster has delayed it. A slow or
     stalled sender gains nothing, so it cannot hold the round open.

@@ -210,6 +210,7 @@ class Services:
             self.gateway.measure_activity,
             self.health.accepts_uploads,
             lambda: store.stall_seconds,
+            self.gateway.record_outage,
         )
         self.membership_changes = MembershipChanges(
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time

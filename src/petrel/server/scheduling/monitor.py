@@ -41,7 +41,10 @@ class ScheduleMonitor:
         measure_activity: Callable[[], Awaitable[UploadActivity]],
         is_serving: Callable[[], bool],
         get_stall_seconds: Callable[[], float] = lambda: 0,
+        report_outage: Callable[[float], None] = lambda _: None,
     ) -> None:
+        """`report_outage` takes the monotonic start of this node's outage, once that has ended."""
+        self._report_outage = report_outage
         self._peers = peers
         self._measure_activity = measure_activity
         self._is_serving = is_serving
@@ -151,7 +154,10 @@ class ScheduleMonitor:
             self._queue_delay.add_value(stall_seconds, now)
         if not self._is_serving() or stall_seconds > MIN_OUTAGE_SECONDS:
             return False
-        self._history.record_service(now - stall_seconds)
+        history, recovered_at = self._history, self._history.recovered_at
+        history.record_service(now - stall_seconds)
+        if 0 < recovered_at < history.recovered_at:
+            self._report_outage(history.recovered_at - history.outage_seconds)
         return True
 
     async def _request_report(self, node_index: int) -> ReceivedReport:
@@ -159,6 +165,7 @@ class ScheduleMonitor:
         return ReceivedReport(report, time.monotonic())
 
     async def create_report(self, _: Empty) -> ScheduleReport:
+        self._record_sample(time.monotonic())  # The end of an outage adds to the activity.
         activity = await self._measure_activity()
         now, history = time.monotonic(), self._history
         is_serving = self._record_sample(now)

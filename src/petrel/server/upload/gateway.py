@@ -109,6 +109,7 @@ class Gateway:
         self._id_prefix = secrets.token_hex(4)
         """It tells this process's attempts from those that a restart has lost."""
         self._lost_attempts = LostAttempts()
+        self._has_loaded_retries = False
         self.is_stopping = False
         """The attempts that a stop ends must stay live, so that the close waits for their sites."""
         self._activity = ActivityMonitor(self._end_attempts_of)
@@ -128,13 +129,25 @@ class Gateway:
         if not migrations.is_current(snapshot):
             return activity
         self._record_orphans(snapshot)
-        if self._lost_attempts.awaits_retry(snapshot, time.monotonic()):
+        if self._lost_attempts.find_awaited_retries(snapshot, time.monotonic()):
             wait_seconds = max(activity.max_wait_seconds or 0, RETRY_TIME.total_seconds())
             return UploadActivity(activity.waiting_count, wait_seconds, activity.oldest_body_at)
         return activity
 
+    def record_outage(self, started_at: float) -> None:
+        """Count the attempts that this node's outage has interrupted as lost."""
+        now = time.monotonic()
+        self._lost_attempts.record_outage(started_at, now)
+        for request in (attempt.request for attempt in self._attempts.values()):
+            self._lost_attempts.record_loss(request.round_number, request.site_name, now)
+
     def _record_orphans(self, snapshot: Snapshot) -> None:
-        """Record the live attempts of this node's earlier processes as lost."""
+        """Record the live and the lost attempts of this node's earlier processes as lost."""
+        stored = snapshot.get(records.AWAITED_RETRIES, self._peers.node_index)
+        if stored and not self._has_loaded_retries:
+            for site_name in stored.site_names:
+                self._lost_attempts.record_loss(stored.round_number, site_name, time.monotonic())
+        self._has_loaded_retries = True
         round_number = get_newest_round(snapshot).number
         for attempt_id, site_name in self._list_live_attempts(snapshot).items():
             if not attempt_id.startswith(self._id_prefix):
@@ -244,11 +257,15 @@ class Gateway:
 
     async def record_end(self, attempt_id: str, cause: ErrorCode | None) -> None:
         """Forget an attempt that has no writer any more. `expire_attempts` then aborts it."""
-        if (attempt := self._attempts.pop(attempt_id, None)) and cause is not None:
-            self._budget.record_failure(attempt.request, attempt_id, cause)
-            if cause in LOSS_ERROR_CODES:
-                request, now = attempt.request, time.monotonic()
-                self._lost_attempts.record_loss(request.round_number, request.site_name, now)
+        if (attempt := self._attempts.pop(attempt_id, None)) is None:
+            return
+        request, now = attempt.request, time.monotonic()
+        if cause is not None:
+            self._budget.record_failure(request, attempt_id, cause)
+        if cause in LOSS_ERROR_CODES:
+            self._lost_attempts.record_loss(request.round_number, request.site_name, now)
+        else:
+            self._lost_attempts.record_end(request.round_number, request.site_name, now)
 
     async def expire_attempts(self) -> None:
         """Stop the writing of attempts that are not live, and abort live ones without a writer."""
@@ -264,12 +281,21 @@ class Gateway:
                 await self._stop_attempt(snapshot, attempt)
         round_number = get_newest_round(snapshot).number
         self._record_orphans(snapshot)
-        for attempt_id in live_attempts.keys() - self._attempts.keys():
+        ended_ids = live_attempts.keys() - self._attempts.keys()
+        await self._store_awaited_retries(snapshot)
+        for attempt_id in ended_ids:
             if self.is_stopping:
                 return
             await self._store.run_transaction(
                 attempts.abort_attempt, round_number, live_attempts[attempt_id], attempt_id
             )
+
+    async def _store_awaited_retries(self, snapshot: Snapshot) -> None:
+        """After the aborts, only this record makes the close wait if the node falls silent."""
+        node_index = self._peers.node_index
+        retries = self._lost_attempts.find_awaited_retries(snapshot, time.monotonic())
+        if retries != snapshot.get(records.AWAITED_RETRIES, node_index):
+            await self._store.run_transaction(attempts.store_awaited_retries, node_index, retries)
 
     def _get_attempt(self, attempt_id: str) -> LocalAttempt:
         if (attempt := self._attempts.get(attempt_id)) is None:
