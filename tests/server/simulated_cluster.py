@@ -56,7 +56,7 @@ class InlineExecutorLoop(VirtualTimeLoop):
 
 class ServingSupervisor(IntactMember):
     is_serving = has_leader = True
-    has_slow_disk = is_diverged = False
+    has_slow_disk = has_failed_disk = is_diverged = False
 
     def __init__(self):
         self.handlers = {}
