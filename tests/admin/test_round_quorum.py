@@ -300,6 +300,23 @@ def test_finding_without_a_quorum_lets_no_faulty_site_hold_the_round_open(
 
 
 @pytest.mark.slow
+def test_round_is_screened_again_after_a_retraction_has_restored_a_finding(network):
+    operator = network.operator
+    begin_round(network, {"round.window_seconds": 3600})
+    version = network.publish_round(change=score_first_finding)
+    number = begin_round(network)
+    operator.pause_rounds("")
+    network.upload_round([0], score_first_finding)
+    network.upload_round(range(1, QUORUM))
+    wait_past_deadline(network, number)
+    assert all(operator.retract_teachers(version, "test").coverage)
+    operator.resume_rounds()
+    assert "usable votes on finding-01" in wait_past_deadline(network, number).remedy
+    network.upload_round([QUORUM])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
 def test_omitted_finding_closes_no_round_without_screening(network):
     number = begin_round(network, {"aggregation.enable_screening": False})
     network.upload_round([0], score_first_finding)

@@ -239,9 +239,9 @@ class Simulation:
         names = node.store.snapshot.get_all(records.UPLOADS.select_round(number))
         if sum(map(self.passes_screening, names)) >= MIN_UPLOADS:
             screening = records.Screening(number, MIN_UPLOADS)
-            sites_revision = rounds.get_sites_revision(node.store.snapshot)
+            revision = rounds.get_screening_revision(node.store.snapshot)
             await node.store.run_transaction(
-                rounds.record_screening, screening, sites_revision, self.read_agreed_clock()
+                rounds.record_screening, screening, revision, self.read_agreed_clock()
             )
 
     async def publish_round(self, node):

@@ -6,7 +6,7 @@ to LOST_HISTORIES, whose numbers are never used again.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
 
 from msgspec.structs import asdict, replace
@@ -40,7 +40,7 @@ from petrel.protocol.admin_messages import (
     Pause,
 )
 from petrel.protocol.errors import ConflictError, UnavailableError
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import Manifest, Retraction
 from petrel.protocol.signing_keys import SigningKey
 
 MAX_UNCONFIRMED_LEAD = 10**7
@@ -52,7 +52,9 @@ def get_fork(snapshot: Snapshot) -> Fork | None:
     return snapshot.get(records.FORK) or snapshot.get(records.UNCONFIRMED_FORK)
 
 
-def record_evidence(transaction: Transaction, fork: Fork) -> bool:
+def record_evidence(
+    transaction: Transaction, fork: Fork, archived_retractions: Sequence[Retraction] = ()
+) -> bool:
     """Record proof of a lost history: a manifest that the cluster lacks, a key, or both.
 
     Idempotent. Return whether an operator has already acknowledged the manifest's version as lost.
@@ -64,7 +66,7 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
         # The estimate was too low if the lost history lowered its noise.
         if (rho := revise_rho(lost, fork.manifest)) > lost.rho:
             transaction.put(records.LOST_HISTORIES, get_name(lost), replace(lost, rho=rho))
-        record_lost_retraction(transaction, fork, lost)
+        record_lost_retraction(transaction, fork, lost, archived_retractions)
         return True
     merged = fork
     if recorded := transaction.get(records.FORK):
@@ -86,7 +88,11 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
 
 
 def record_lost_version(
-    transaction: Transaction, fork: Fork, generations: list[KeyGeneration] | None, rule: RoundRule
+    transaction: Transaction,
+    fork: Fork,
+    generations: list[KeyGeneration] | None,
+    rule: RoundRule,
+    archived_retractions: Sequence[Retraction],
 ) -> bool:
     """Like `record_evidence`. An open round without receipts also gives up its number.
 
@@ -95,7 +101,7 @@ def record_lost_version(
     """
     if transaction.get(records.KEYS) != generations:
         raise UnavailableError("the signing keys changed during this request; repeat it")
-    is_acknowledged = record_evidence(transaction, fork)
+    is_acknowledged = record_evidence(transaction, fork, archived_retractions)
     recorded, round_ = transaction.get(records.FORK), get_newest_round(transaction.snapshot)
     assert fork.manifest is not None
     if not (is_acknowledged or (recorded and recorded.manifest)):
@@ -260,6 +266,7 @@ def acknowledge_fork(
     report: ForkReport,
     generation: KeyGeneration | None,
     rule: RoundRule,
+    archived_retractions: Sequence[Retraction],
     actor: str,
     now: datetime,
 ) -> None:
@@ -288,7 +295,9 @@ def acknowledge_fork(
         else:
             kept_rounds.append(round_)
     # A retraction can be repeated only after the acknowledgement.
-    record_lost_retraction(transaction, replace(fork, is_confirmed=True, detected_at=now), lost)
+    record_lost_retraction(
+        transaction, replace(fork, is_confirmed=True, detected_at=now), lost, archived_retractions
+    )
     cause = describe_lost_proxy_set(snapshot, fork.manifest)
     if cause := cause or describe_outdated_round(snapshot, kept_rounds):
         transaction.put(records.PAUSE, "", Pause(actor, now, cause, needs_confirmation=True))

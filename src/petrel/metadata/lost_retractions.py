@@ -4,7 +4,7 @@ One that a current key signed pauses the rounds. One that a retired key signed m
 pauses nothing, and declining it has no effect on the first kind.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 
 import msgspec
@@ -40,8 +40,16 @@ DECLINED_RETRACTIONS = Table("declined-retractions", LostRetraction)
 """Sites present a manifest again and again, so these are never deleted."""
 
 
-def record_lost_retraction(transaction: Transaction, evidence: Fork, lost: LostHistory) -> None:
-    """Record what the manifest of `evidence`, a version of `lost`, retracts. Idempotent."""
+def record_lost_retraction(
+    transaction: Transaction,
+    evidence: Fork,
+    lost: LostHistory,
+    archived_retractions: Sequence[Retraction],
+) -> None:
+    """Record what the manifest of `evidence`, a version of `lost`, retracts. Idempotent.
+
+    `archived_retractions` includes the cluster's own that the latest manifest no longer lists.
+    """
     snapshot = transaction.snapshot
     if evidence.manifest is None or (latest := get_latest_teacher(snapshot)) is None:
         return
@@ -54,7 +62,7 @@ def record_lost_retraction(transaction: Transaction, evidence: Fork, lost: LostH
     missing = [
         LostRetraction(first, last, evidence.reporter, evidence.is_confirmed)
         for first, last in _iterate_kept_ranges(snapshot, evidence.manifest, own, lost)
-        if not _is_range_covered(first, last, [*own, *declined])
+        if not _is_range_covered(first, last, [*archived_retractions, *own, *declined])
     ]
     if not missing:
         return

@@ -162,6 +162,11 @@ def _find_sites_revision(snapshot: Snapshot) -> int:
     return max((snapshot.get_revision(records.SITES, name) for name in names), default=0)
 
 
+def get_screening_revision(snapshot: Snapshot) -> int:
+    """Return the revision of the last change of a site or of the latest version."""
+    return max(get_sites_revision(snapshot), snapshot.get_revision(records.LATEST_VERSION))
+
+
 def has_screened_uploads(snapshot: Snapshot, round_: Round, min_uploads: int) -> bool:
     """Whether `min_uploads` uploads of the open round pass screening with the current sites."""
     screening = snapshot.get(records.SCREENING)
@@ -174,12 +179,12 @@ def has_screened_uploads(snapshot: Snapshot, round_: Round, min_uploads: int) ->
 
 
 def has_outdated_screening(snapshot: Snapshot, round_number: int) -> bool:
-    """Whether the round passed screening before the last change of a site."""
+    """Whether the round passed screening before a site or the latest version changed."""
     screening = snapshot.get(records.SCREENING)
     return (
         screening is not None
         and screening.round_number == round_number
-        and snapshot.get_revision(records.SCREENING) <= get_sites_revision(snapshot)
+        and snapshot.get_revision(records.SCREENING) <= get_screening_revision(snapshot)
     )
 
 
@@ -242,17 +247,18 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
 
 
 def record_screening(
-    transaction: Transaction, screening: Screening, sites_revision: int, now: datetime
+    transaction: Transaction, screening: Screening, revision: int, now: datetime
 ) -> None:
-    """Record that enough uploads pass, unless a site changed after `sites_revision`. Idempotent.
+    """Record that enough uploads pass, if `get_screening_revision` is `revision`. Idempotent.
 
     After the deadline that begins another window, so that the first sites to arrive late do not
     close the round on the others. Confirming an outdated result begins none.
     """
     snapshot, round_ = transaction.snapshot, transaction.get(records.ROUNDS, screening.round_number)
     transaction.require_unchanged(records.SCREENING)
+    transaction.require_unchanged(records.LATEST_VERSION)
     transaction.require_no_puts(records.SITES)
-    if round_ is None or not round_.is_open or get_sites_revision(snapshot) != sites_revision:
+    if round_ is None or not round_.is_open or get_screening_revision(snapshot) != revision:
         return
     if has_screened_uploads(snapshot, round_, screening.min_uploads):
         return

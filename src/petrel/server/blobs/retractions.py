@@ -6,7 +6,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import high_water_marks, publication
 from petrel.metadata.records import Version
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
-from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 
 
@@ -20,6 +20,13 @@ async def complete_retractions(
         listed = earlier.retractions if earlier else []
         retractions = [*listed, *retractions]
     return replace(manifest, retractions=retractions)
+
+
+async def list_retractions(archive: Archive, snapshot: Snapshot) -> list[Retraction]:
+    """Raises ApiError."""
+    if (latest := publication.get_latest_teacher(snapshot)) is None:
+        return []
+    return (await complete_retractions(archive, snapshot, latest.manifest)).retractions
 
 
 async def find_restored_version(

@@ -26,6 +26,7 @@ from petrel.protocol.messages import Manifest, SeenVersion
 from petrel.protocol.signatures import find_signer
 from petrel.protocol.signing_keys import SeenKey, SigningKey
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.retractions import list_retractions
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, Caller
 from petrel.server.http.admission import MAX_SITE_BODY_BYTES, read_json_body
@@ -72,12 +73,15 @@ class SeenVersionHandlers:
         if signer is not None and is_in_lost_page(snapshot, manifest.version):
             return SeenVersion(manifest.version, is_lost=False)
         fork = Fork(manifest, caller.name, await self.fetch_fork_time())
+        retractions = await list_retractions(self.archive, snapshot) if signer else []
         if signer is None or states[signer] == "retired":
             # This is no proof, so it must not raise the privacy loss of a known lost history.
             unconfirmed = replace(fork, is_confirmed=False)
             if lost := find_lost_history(snapshot, manifest.version):
                 if signer is not None:
-                    await self.store.run_transaction(record_lost_retraction, unconfirmed, lost)
+                    await self.store.run_transaction(
+                        record_lost_retraction, unconfirmed, lost, retractions
+                    )
                 return SeenVersion(manifest.version, is_lost=True)
             if signer is not None:
                 await self.store.run_transaction(
@@ -91,7 +95,9 @@ class SeenVersionHandlers:
             )
         if states[signer] == "unused":
             fork = replace(fork, lost_key=signer)
-        if await self.store.run_transaction(record_lost_version, fork, generations, self.rule):
+        if await self.store.run_transaction(
+            record_lost_version, fork, generations, self.rule, retractions
+        ):
             return SeenVersion(manifest.version, is_lost=True)
         logger.error("history forked", version=manifest.version, reporter=caller.name)
         raise ApiError(

@@ -112,7 +112,7 @@ class Scheduler:
             if permits_close(snapshot, round_, result, now := self._monitor.get_time()):
                 screening = Screening(round_.number, min_uploads)
                 await self._store.run_transaction(
-                    rounds.record_screening, screening, inputs.sites_revision, now
+                    rounds.record_screening, screening, rounds.get_screening_revision(snapshot), now
                 )
                 return
         pause_seconds = SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at)

@@ -22,6 +22,7 @@ from petrel.protocol.admin_messages import (
 )
 from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.retractions import list_retractions
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.http.access import Caller
@@ -60,8 +61,9 @@ class ForkHandlers:
         if report is not None and report.fork.seen_version == body.seen_version:
             if body.generation is not None:
                 await self.keys.require_on_nodes(body.generation.fingerprint)
+            retractions = await list_retractions(self.archive, self.store.snapshot)
             await self.actions.run_action(
-                caller, forks.acknowledge_fork, report, body.generation, self.rule
+                caller, forks.acknowledge_fork, report, body.generation, self.rule, retractions
             )
             return report.lost_history
         snapshot = await self.store.read_snapshot()
