@@ -26,6 +26,13 @@ class Credentials(msgspec.Struct, frozen=True, omit_defaults=True):
     successor_keys: list[SigningKey] = []
     """The rotations before the file was issued, which no impersonator can then withhold."""
 
+    def __rich_repr__(self) -> list[tuple[str, object]]:
+        """Omit `token`, which would otherwise reach logs and tracebacks."""
+        return [("name", self.name), ("endpoints", self.endpoints)]
+
+    def __repr__(self) -> str:
+        return f"Credentials(name={self.name!r}, endpoints={self.endpoints!r})"
+
 
 def generate_token() -> str:
     return f"petrel_{secrets.token_urlsafe(32)}"
