@@ -24,13 +24,19 @@ The applied index is found by a search for its key, without parsing the database
 costs a snapshot. We rejected a snapshot at every first restart, which would slow each of them.
 
 **What remains.** A log that was damaged and then continued under an earlier release shows no gap. It
-is harmless from its first snapshot on, which etcd takes after 10,000 entries, and a restart. A zeroed last
-write that the database lacks leaves the same bytes as a power cut before its sync, so no node can tell
-them apart. The second fix had deleted its expected-to-fail test, `test_zeroed_last_write_is_damage`. A
-model that read the change noticed that, and the test is back.
+is harmless from its first snapshot on, which etcd takes after 10,000 entries, and a restart.
 
-**Cost.** One more MiB is read for each segment at a start, and the only voter reads its database once.
+**Third fix.** A zeroed last write that the database lacked lost its receipt. We had argued that no node can
+tell it from a power cut before the sync. That is true, but a second copy makes the question unnecessary. The
+only voter now has etcd commit its database before the node uses a new revision, and the second fix continues
+from a database that is ahead. etcd has no request for that alone, so the node asks for a hash.
 
-**Test.** `test_log_tail_matches_etcd_and_tells_torn_writes_from_damage` and
-`test_new_member_gets_the_writes_that_only_the_database_has` in `metadata/test_wal.py`.
+**Cost.** One more MiB is read for each segment at a start, and the only voter reads its database once. On a
+loaded machine, the median of 60 writes of a single voter rose from 3.6 to 7.3 ms with a database of 7 to 8 MB,
+and from 3.8 to 23.7 ms with one of 120 to 130 MB. Concurrent writes share a hash.
+
+**Test.** `test_log_tail_matches_etcd_and_tells_torn_writes_from_damage`,
+`test_new_member_gets_the_writes_that_only_the_database_has` and
+`test_single_voter_keeps_a_receipt_whose_log_write_is_zeroed` in `metadata/test_wal.py`. The last failed before
+the third fix. It replaces an expected failure that asked only for the damage to be noticed.
 The finder's script passed after the first fix.

@@ -1,11 +1,13 @@
 """The log reader and writer, against logs that a real etcd wrote and reads."""
 
+import ssl
+
 import google_crc32c
 import pytest
 
+from petrel.etcd.client import EtcdClient
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
-from petrel.etcd.supervisor.member_directory import MemberDirectory
 from tests.metadata.member_cluster import GrowingCluster, MemberCluster
 
 
@@ -97,15 +99,19 @@ async def test_new_member_gets_the_writes_that_only_the_database_has(tmp_path, l
         await cluster.check_receipts()
 
 
-@pytest.mark.xfail(strict=True, reason="a hole in the last write looks like an interrupted write")
-async def test_zeroed_last_write_is_damage(tmp_path):
+async def test_single_voter_keeps_a_receipt_whose_log_write_is_zeroed(tmp_path):
     async with MemberCluster(tmp_path, 1) as cluster:
-        await cluster.write_receipts(0, 5, size=3000)
-        await cluster.kill(0)
-        directory = MemberDirectory(cluster.get_etcd_path(0), cluster.get_token_path(0))
-        tail = directory.read_log_tail()
-        with tail.path.open("r+b") as file:
-            file.seek(tail.end_offset - 2048)
-            file.write(bytes(2048))
-        with pytest.raises(wal.CorruptLogError):
-            directory.read_log_tail()
+        await cluster.clients[0].close()
+        context = cluster.certificates.create_context(ssl.Purpose.SERVER_AUTH)
+        cluster.clients[0] = EtcdClient(cluster.nodes[0].etcd_client_url, context, lambda: True)
+        for _ in range(3):
+            process = cluster.find_etcd_process(0)
+            await cluster.write_receipts(0, 5, size=3000)
+            process.kill()  # etcd would commit its database by itself within 100 ms.
+            await cluster.kill(0)
+            tail = wal.read_log_tail(cluster.get_etcd_path(0) / "member" / "wal")
+            with tail.path.open("r+b") as file:
+                file.seek(tail.end_offset - 2048)
+                file.write(bytes(2048))
+            cluster.start(0)
+            await cluster.check_receipts()

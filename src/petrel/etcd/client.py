@@ -22,6 +22,7 @@ from petrel.etcd.term_watcher import TermWatcher
 from petrel.etcd.versions import SAFE_READ_INDEX_RANGES, is_in_ranges, parse_version
 
 REQUEST_TIMEOUT_SECONDS = 2.0
+HASH_TIMEOUT_SECONDS = 30.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 METHODS_RETRIED_AFTER_ELECTION = {"kv/txn", "kv/range", "kv/deleterange"}
@@ -85,6 +86,9 @@ class EtcdClient:
         """While `is_single_voter()`, no key-value result is returned before it is synced."""
         self._url = url
         self._is_single_voter = is_single_voter
+        self._database_position = (0, 0)
+        """The last term and revision that the single voter is known to have in its database."""
+        self._database_lock = asyncio.Lock()
         self._has_safe_read_index: bool | None = None
         """None after each failure, since the member may restart with another executable."""
         self._read_index_blocked_until = 0.0
@@ -126,6 +130,23 @@ class EtcdClient:
             response = await self._send_request("kv/range", {"key": ABSENT_KEY})
             if response["header"].get("raft_term") != header.get("raft_term"):
                 raise EtcdError("etcd restarted before it confirmed the sync of its log")
+            await self._commit_database(header, int(response["header"]["revision"]))
+
+    async def _commit_database(self, header: dict[str, str], applied_revision: int) -> None:
+        """Return once the database file has the revision of `header`; raise EtcdError.
+
+        Damage to the log's last write looks like an interrupted write, and no other voter has it.
+        """
+        term = int(header["raft_term"])
+        if (position := (term, int(header["revision"]))) <= self._database_position:
+            return
+        async with self._database_lock:
+            if position > self._database_position:
+                # etcd commits its database before it hashes it.
+                response = await self._send_request("maintenance/hash", {}, HASH_TIMEOUT_SECONDS)
+                if int(response["header"]["raft_term"]) != term:
+                    raise EtcdError("etcd restarted before it committed its database")
+                self._database_position = term, applied_revision
 
     async def _send_request(
         self,
