@@ -20,6 +20,10 @@ operator acts. Each of the two ways is worse than the bug:
   machine can give every answer that a snapshot of it gives.
 - Without a token, the signing key on a removed node's disk would suffice to stop the real cluster.
 
+No third way keeps the promises. Recording a fork is a write that stops every site, and the manual promises
+that a request without a bearer token reaches only the health checks and the list of endpoints. A signature
+with a key that is derived from the token would be a second way to authenticate, which that promise excludes.
+
 **Cost.** One field in the state directory's review file. The dry run sends the operator's token to such
 an endpoint, if no current one answers and the operator [names it](bug-dry-run-sends-token-to-removed-node.md).
 

@@ -16,7 +16,9 @@ acknowledgement has moved the numbers on.
 We considered recording the fork without waiting for a declaration. The nodes would then serve old
 versions and accept revoked tokens, although the newer directories may still exist.
 
-**What remains.** Snapshots of whole machines cannot be recognized. After the declaration, the round that
+**What remains.** Snapshots of whole machines cannot be recognized. Such nodes have every byte, and the clock, of
+nodes that lost their power at the time of the snapshot, and those must continue without an operator.
+After the declaration, the round that
 was open in the copy keeps its number if it gets a receipt before the acknowledgement.
 
 **Cost.** A rollback needs one more command. `history.json` has a new field, which 0.3.0 cannot read.

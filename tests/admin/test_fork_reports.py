@@ -16,7 +16,6 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, lower_noise_for_one_round
-from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 ACKNOWLEDGE = ("teacher", "acknowledge-fork")
@@ -188,11 +187,33 @@ def test_manifest_of_a_retired_key_raises_the_privacy_loss(unconfirmed):
     assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho
 
 
-@expect_failure("a jump of the numbers would let a forged manifest advance the departure")
 @pytest.mark.parametrize("unconfirmed", [100], indirect=True)
 def test_manifest_of_a_retired_key_ends_the_reuse_despite_a_scheduled_departure(unconfirmed):
     lost, latest = unconfirmed
     assert latest.round > lost.round
+
+
+@pytest.mark.parametrize("has_receipt", [False, True])
+def test_forged_manifest_advances_no_join_or_departure(network, has_receipt):
+    operator = network.operator
+    rotate_keys(network)
+    operator.abandon_round(2)
+    operator.schedule_sites(["site-7"], last_round=4)
+    operator.add_sites(["late"], first_round=5)
+    network.upload_round(range(has_receipt))
+    forged = replace(operator.list_teachers(1)[0], version=9)
+    forged = sign_document(forged, list_key_pairs(network)[0].private_key)
+    with pytest.raises(ProblemError, match="no current key"):
+        operator.transport.send_request("POST", "/v1/teachers/seen", json=forged)
+
+    def advance_round():
+        operator.abandon_round(operator.get_current_round().round)
+        states = {site.name: site.state for site in operator.list_sites()}
+        return states["site-7"], states["late"]
+
+    assert advance_round() == ("active", "scheduled")
+    assert network.upload_round([7])[0].round > 1000
+    assert advance_round() == ("departed", "active")
 
 
 def test_dismissal_whose_reply_is_lost_discards_only_one_fork(network, monkeypatch):

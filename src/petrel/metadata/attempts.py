@@ -8,6 +8,7 @@ from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round, is_backlog_full, list_rounds
+from petrel.metadata.site_schedules import resolve_schedule
 from petrel.protocol.errors import ApiError, ErrorCode, NotDurableError
 from petrel.storage.encryption import select_generation
 
@@ -188,6 +189,6 @@ def _admit_request(
         )
     if round_ is None or not round_.is_open:
         raise ApiError(ErrorCode.ROUND_CLOSED, f"round {number} is closed; nothing was saved")
-    if not site.is_enrolled_in(number):
+    if not resolve_schedule(transaction.snapshot, site).is_enrolled_in(number):
         raise ApiError(ErrorCode.FORBIDDEN, f"this site is not enrolled in round {number}")
     return round_, site

@@ -16,6 +16,7 @@ from petrel.metadata.array_orders import create_initial_order
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import Principal, Round, Site
 from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.site_schedules import SCHEDULE_SHIFTS, resolve_schedule
 from petrel.protocol.admin_messages import (
     RosterChange,
     SiteEnrolment,
@@ -79,6 +80,7 @@ def enrol_sites(
         _check_first_round(transaction.snapshot, first_round)
         add_token(transaction, new_site.token_sha256, Principal("site", new_site.name))
         site = Site(len(names), new_site.token_sha256, roster, first_round, initial_order=order)
+        site = replace(site, shift_count=transaction.snapshot.count_records(SCHEDULE_SHIFTS))
         transaction.put(records.SITES, new_site.name, site)
         names[fold_name(new_site.name)] = new_site.name
         added_sites[new_site.name] = roster
@@ -190,6 +192,7 @@ def _update_sites(
         site = transaction.get(records.SITES, name)
         if site is None:
             raise NotFoundError(f"no site is named {name!r}")
+        site = resolve_schedule(transaction.snapshot, site)
         if (updated_site := update_site(name, site)) != site:
             transaction.put(records.SITES, name, updated_site)
             changed_names.append(name)

@@ -29,6 +29,7 @@ from petrel.metadata.rounds import (
     list_rounds,
     open_round,
 )
+from petrel.metadata.site_schedules import shift_schedules
 from petrel.protocol.accounting import get_version_rho
 from petrel.protocol.admin_messages import (
     Fork,
@@ -127,8 +128,10 @@ def record_unconfirmed_evidence(transaction: Transaction, fork: Fork, rule: Roun
         transaction.put(records.UNCONFIRMED_FORK, "", fork)
         _replace_challenge(transaction, fork)
         _record_report(transaction, fork)
-        if last_round := high_water_marks.get_last_unconfirmed_round(transaction.snapshot, fork):
-            _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
+        last_round = high_water_marks.skip_numbers(manifest.round, fork.detected_at)
+        if opened := _renumber_empty_round(transaction, last_round, rule, fork.detected_at):
+            old_number = get_newest_round(transaction.snapshot).number
+            shift_schedules(transaction, old_number, opened.number)
     elif recorded.seen_version < manifest.version:
         newer = replace(fork, detected_at=recorded.detected_at)
         transaction.put(records.UNCONFIRMED_FORK, "", newer)

@@ -21,7 +21,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.privacy_spending import SpendingBound
 from petrel.protocol import accounting
-from petrel.protocol.admin_messages import Fork, HighWaterMarks, LostHistory
+from petrel.protocol.admin_messages import HighWaterMarks, LostHistory
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest, PrivacyParameters
 from petrel.protocol.signing_keys import SigningKey
@@ -44,26 +44,10 @@ def get_next_version(snapshot: Snapshot) -> int:
 def get_next_round(snapshot: Snapshot) -> int:
     """Return the first number that neither this history nor a reported lost one has used."""
     last_round = _get_last_round(snapshot)
-    fork = snapshot.get(records.FORK)
-    if fork is not None and fork.manifest is not None:
-        last_round = max(last_round, skip_numbers(fork.manifest.round, fork.detected_at))
-    if (fork := snapshot.get(records.UNCONFIRMED_FORK)) is not None:
-        last_round = max(last_round, get_last_unconfirmed_round(snapshot, fork))
+    for fork in map(snapshot.get, (records.FORK, records.UNCONFIRMED_FORK)):
+        if fork is not None and fork.manifest is not None:
+            last_round = max(last_round, skip_numbers(fork.manifest.round, fork.detected_at))
     return last_round + 1
-
-
-def get_last_unconfirmed_round(snapshot: Snapshot, fork: Fork) -> int:
-    """Return the last round number to give up for a manifest that may be forged.
-
-    That is 0 if a site's enrolment or departure is scheduled, which a forger must not advance.
-    """
-    assert fork.manifest is not None
-    last_round = _get_last_round(snapshot)
-    for site in snapshot.get_all(records.SITES).values():
-        is_departing = not site.is_revoked and (site.last_round or 0) >= last_round
-        if site.first_round > last_round or is_departing:
-            return 0
-    return skip_numbers(fork.manifest.round, fork.detected_at)
 
 
 def get_last_lost_round(snapshot: Snapshot) -> int:

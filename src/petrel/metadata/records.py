@@ -101,6 +101,8 @@ class Site(Struct, frozen=True):
     is_revoked: bool = False
     is_suspended: bool = False
     initial_order: SiteArrayOrder | None = None
+    shift_count: int = 0
+    """The shifts that both rounds include; `resolve_schedule` applies the later ones."""
 
     def is_enrolled_in(self, round_number: int) -> bool:
         has_left = self.last_round is not None and self.last_round < round_number

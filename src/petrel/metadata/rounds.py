@@ -19,6 +19,7 @@ from petrel.metadata.high_water_marks import get_next_round
 from petrel.metadata.membership import get_membership
 from petrel.metadata.records import Closure, Round, Screening, Site
 from petrel.metadata.schedule import Observation
+from petrel.metadata.site_schedules import resolve_schedule, shift_schedules
 from petrel.placement.membership import Membership
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
@@ -73,7 +74,11 @@ def get_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str, Si
 
 def _select_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str, Site]:
     sites = snapshot.get_all(records.SITES)
-    return {name: site for name, site in sites.items() if site.is_enrolled_in(round_number)}
+    return {
+        name: site
+        for name, site in sites.items()
+        if resolve_schedule(snapshot, site).is_enrolled_in(round_number)
+    }
 
 
 def get_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
@@ -358,6 +363,8 @@ def open_next_round(transaction: Transaction, rule: RoundRule, now: datetime) ->
     transaction.require_no_puts(records.LOST_HISTORIES)
     transaction.require_unchanged(records.FORK)
     number = get_next_round(transaction.snapshot)
+    if transaction.get(records.UNCONFIRMED_FORK):
+        shift_schedules(transaction, get_newest_round(transaction.snapshot).number + 1, number)
     open_round(transaction, number, get_settings(transaction.snapshot), rule, now)
 
 

@@ -15,6 +15,7 @@ from petrel.metadata.enrolment import get_current_round_number, get_site_state
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
+from petrel.metadata.site_schedules import resolve_schedule
 from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
 from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteStatus
 from petrel.protocol.proxy_set_description import ProxySetDescription
@@ -114,6 +115,7 @@ class ProxySetHandlers:
     async def get_site(self, caller: Caller) -> SiteStatus:
         """The caller's enrolment, the open round's proxy set and the latest version's signature."""
         site = self.store.snapshot.get_all(records.SITES)[caller.name]
+        site = resolve_schedule(self.store.snapshot, site)
         findings = self.proxy_sets.list_findings_by_key()
         approved = findings if site.roster is None else [findings[key] for key in site.roster]
         existing = self.proxy_sets.get_newest_set().findings  # An undone update's are not.

@@ -25,6 +25,7 @@ from petrel.metadata.rounds import (
     get_rosters,
     has_screened_uploads,
 )
+from petrel.metadata.site_schedules import resolve_schedule
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
 from petrel.server.http.operator.gaps import GAP_REMEDIES, SUSPENDED_WITHOUT_VOTES, describe_finding
@@ -58,6 +59,7 @@ def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, Sit
     round_number = get_current_round_number(snapshot)
     sets = list_proxy_sets(snapshot)
     sites = sorted(snapshot.get_all(records.SITES).items(), key=lambda item: item[1].index)
+    sites = [(name, resolve_schedule(snapshot, site)) for name, site in sites]
     return {
         name: SiteDetails(
             name,
@@ -138,7 +140,7 @@ def refine_categories(
     """
     sites, refined = snapshot.get_all(records.SITES), dict[str, list[str]]()
     for name, row in categories.items():
-        site, refined[name] = sites[name], list(row)
+        site, refined[name] = resolve_schedule(snapshot, sites[name]), list(row)
         rule_row = rule_categories.get(site.index)
         has_left = site.is_revoked or not site.is_enrolled_in(round_number + 1)
         for index, category in enumerate(row):
