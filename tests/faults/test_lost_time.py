@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
@@ -17,8 +18,12 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
+from petrel.metadata.schedule import is_deadline_final
+from petrel.provisioning.node_addresses import plan_addresses
+from petrel.rpc.node_list import create_node_list
 from petrel.server.methods import Empty
 from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.reports import ScheduleReport
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -29,6 +34,7 @@ from tests.admin.operator_support import (
 from tests.admin.small_network import SHAPE, SmallNetwork, start_small_network
 from tests.faults.test_round_deadlines import encode_body
 from tests.faults.testbed.tracer import tamper_with_syncs
+from tests.metadata.test_schedule import create_round
 
 pytestmark = pytest.mark.slow
 
@@ -188,6 +194,20 @@ async def test_wait_of_a_request_for_a_hung_etcd_is_reported_as_a_delay():
     monitor = ScheduleMonitor(None, measure_activity, lambda: True, lambda: 4)
     report = await monitor.create_report(Empty())
     assert (report.serving_seconds, report.upload_delay_seconds) == (None, 4)
+
+
+async def test_close_waits_for_an_attempt_of_a_removed_gateway():
+    addresses = plan_addresses(["localhost"] * 2, 20000)
+    peers = SimpleNamespace(
+        registry=SimpleNamespace(node_list=create_node_list(addresses, removed_nodes=[1])),
+        statuses={0: None},
+        call=AsyncMock(return_value=ScheduleReport(time.time(), 1000, 0, 0, None)),
+    )
+    observation = await ScheduleMonitor(peers, None, None).observe_cluster()
+    round_ = replace(create_round(), deadline=observation.now - timedelta(seconds=5))
+
+    assert is_deadline_final(round_, observation, gateways={0})
+    assert not is_deadline_final(round_, observation, gateways={1})
 
 
 @pytest.mark.isolated

@@ -106,7 +106,8 @@ class ScheduleMonitor:
         assert self._clock_offset is not None
         # A node that has restarted answers before it knows which attempts it has lost.
         serving = {i for i, r in self._reports.items() if r.report.serving_seconds is not None}
-        silent_nodes = self._peers.registry.node_list.voters - serving
+        # A removed node can leave live attempts behind.
+        silent_nodes = frozenset(range(len(self._peers.registry.node_list.states))) - serving
         return merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
