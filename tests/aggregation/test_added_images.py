@@ -52,3 +52,16 @@ def test_distillation_does_not_multiply_the_shift_that_scattered_images_give_the
         assert abs(np.mean((labels - truth)[is_kept])) < 1
 
     assert not find_wrong_labels(expit(labels[is_kept]), expit(logits[:, is_kept])).any()
+
+
+def test_colluders_who_outnumber_the_other_voters_of_an_image_get_none_of_them_limited():
+    rng = np.random.default_rng(0)
+    logits = rng.normal(rng.normal(-5, 1.5, 10_000) + rng.normal(0, 0.5, (100, 1)), 0.6)
+    logits[:15, -100:] += 6
+    logits[20:, -100:] = np.nan
+    aggregator = Aggregator(*logits.shape, 1, secret=SECRET)
+
+    for _ in range(4):
+        combine_logits(aggregator, logits)
+
+    assert {site for site, _ in aggregator.excluded_until} <= set(range(15))

@@ -438,7 +438,10 @@ def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
     assert find_wrong_labels(combine_converted_votes(votes, order), votes).sum() == 0
 
 
-def test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes(rng):
+@pytest.mark.parametrize(
+    "min_share", [0.74, pytest.param(0.8, marks=expect_failure("version-1 votes saturate"))]
+)
+def test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes(rng, min_share):
     is_positive = rng.random(8000) < 0.04
     is_positive[list_range_images(8000, 1)[:384]] = False
     votes = expit(rng.normal(rng.normal(np.where(is_positive, 2, -4), 0.7), 0.5, (100, 8000)))
@@ -449,6 +452,7 @@ def test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes(
     aggregator.vote_versions = dict.fromkeys(range(100), 1)
     unconverted = aggregator.combine_round(dict(enumerate(votes[..., None])))
     assert np.isnan(labels).sum() <= np.isnan(unconverted).sum()
+    assert np.isfinite(labels[is_positive]).mean() > min_share
     assert find_wrong_labels(labels, votes).sum() == 0
 
 

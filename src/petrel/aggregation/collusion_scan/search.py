@@ -64,7 +64,9 @@ class GroupSearch:
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
         self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
-        self._imputed_deviations = _impute_abstentions(self._deviations, votes.T != NAN_CODE)
+        self._imputed_deviations = _impute_abstentions(
+            self._deviations, votes.T != NAN_CODE, model.group_size
+        )
 
     def find_groups(
         self, evidence_count: int, threshold: float, min_size: int
@@ -168,19 +170,22 @@ class GroupSearch:
         return np.asarray(is_member & (loadings > means[:, None] / 2))
 
 
-def _impute_abstentions(deviations: Floats, has_voted: Mask) -> Floats:
+def _impute_abstentions(deviations: Floats, has_voted: Mask, group_size: int) -> Floats:
     """Give each abstention in `deviations` [image, site] the deviation of the image's majority.
 
     A deviation of 0 is the voters' mean, which lies between a group and the other voters. Many
     abstentions there would widen the spread of the other sites, and hide the group's separation.
+    An image with at most 2 * `group_size` votes is unchanged, because a group can be its majority.
     """
+    vote_counts = has_voted.sum(axis=1, keepdims=True)
     ordered = np.sort(np.where(has_voted, deviations, np.nan), axis=1)
-    indices = np.arange(ordered.shape[1]) + has_voted.sum(axis=1, keepdims=True) // 2
+    indices = np.arange(ordered.shape[1]) + vote_counts // 2
     # The last column is NaN wherever a site abstains.
     stops = np.take_along_axis(ordered, indices.clip(max=ordered.shape[1] - 1), axis=1)
     shortest = np.nan_to_num(stops - ordered, nan=np.inf).argmin(axis=1, keepdims=True)
     midpoints = np.take_along_axis(ordered + stops, shortest, axis=1) / 2
-    return np.where(has_voted, deviations, np.nan_to_num(midpoints))
+    is_unchanged = has_voted | (vote_counts <= 2 * group_size)
+    return np.where(is_unchanged, deviations, np.nan_to_num(midpoints))
 
 
 def _estimate_deviations(values: Floats) -> Floats:

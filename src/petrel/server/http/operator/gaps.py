@@ -35,7 +35,8 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "proxy_set": "Ask the sites that have not accepted the newest proxy set to score it, and to "
     "run `petrel proxy-set accept`. Then publish a round on that set.",
     "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
-    "abstentions": "Ask the sites to score what they omit, or enrol more sites that can.",
+    "abstentions": "Ask the sites to score what they omit, or enrol more sites that can. "
+    "Sites with an SDK before 0.4.0 should upgrade it, because its votes saturate.",
     "screening": "`petrel site categories` names the sites that failed. If that lasts, ask them to "
     "check their model and their column for the finding; `petrel validate FILE` finds constant "
     "scores.",
@@ -123,7 +124,10 @@ def _explain_gap(counts: Counter[str], quorum: int, resumed_quorum: int) -> tupl
     if upload_count < quorum:
         return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
     if eligible_count >= quorum:
-        return "abstentions", "On some images, abstentions leave too few votes that agree."
+        return (
+            "abstentions",
+            "On some images, abstentions or saturation leave too few votes that agree.",
+        )
     advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
     if voter_count < quorum:
         return (
