@@ -18,7 +18,9 @@ On one busy core, behind 8,000 stalled handshakes from another address, a new co
 **Open.** The connection still waits up to 3 s for a stalled one to be evicted, and a flood from the
 site's own address, from very many, or of more sockets than the node has descriptors delays it as
 before. Nothing else tells clients apart before the handshake, so a node cannot prefer the honest
-one. A proof of identity before it would exclude released SDKs and curl.
+one. A proof of identity before it would exclude released SDKs and curl. Evicting from the busiest
+address at once would end the 3 s, but is a limit by address: a flood from other hosts could then abort the
+handshakes of the sites behind one NAT.
 
 **Tests.** `test_site_does_not_wait_for_the_whole_flood_of_another_host` in
 `tests/server/test_failure_isolation.py`. `test_stalled_anonymous_connections_do_not_delay_a_new_one`

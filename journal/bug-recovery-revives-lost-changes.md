@@ -33,6 +33,11 @@ so a restore revived it. The command now records its own token's hash in that ca
 **Fourth fix.** `teacher acknowledge-fork` first sends the directory's hashes that the cluster lacks, in
 batches that fit a transaction, through one more route. It refuses a caller whose own token is among them.
 
+**Fifth fix.** Until the acknowledgement, the tokens worked even after a rollback that the nodes had
+recognized. Each node now copies the list to `revoked-token-hashes` in its node directory, and deletes those
+tokens after a declared loss, before it is ready. That costs one synced file on each node for each
+revocation. `tests/faults/test_revocation_witness.py` shows it.
+
 **What remains:** a token works again if the directory lacks its revocation, or between a rollback of whole
 machines and its acknowledgement. Those nodes have every byte of a healthy cluster that never revoked it, and they do not read
 the cluster directory.

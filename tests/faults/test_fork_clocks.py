@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
-from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
     publish_round,
@@ -15,6 +15,11 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.client.network import create_predictions
+from tests.faults.test_copied_data_directories import (
+    restart_nodes,
+    restore_node_directory,
+    save_copy,
+)
 from tests.faults.test_round_deadlines import FaultyCluster
 
 pytestmark = pytest.mark.slow
@@ -57,4 +62,18 @@ def test_slow_clock_does_not_date_a_lost_version(cluster):
     ):
         transport.send_request("POST", "/v1/teachers/seen", json=lost)
 
+    assert cluster.operator.get_fork_report().fork.detected_at >= lost_until
+
+
+@pytest.mark.parametrize("slow_index", [0, 1])
+def test_slow_clock_does_not_date_a_declared_loss(cluster, slow_index):
+    restart_nodes(cluster, save_copy)
+    cluster.wait_until_ready()
+    lost_until = datetime.now(UTC)
+    cluster.set_clock_offset(slow_index, CLOCK_OFFSET_SECONDS)
+    restart_nodes(cluster, restore_node_directory)
+
+    declare_lost(cluster, 0, range(2))
+
+    cluster.wait_until_ready()
     assert cluster.operator.get_fork_report().fork.detected_at >= lost_until

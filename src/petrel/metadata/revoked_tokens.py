@@ -13,6 +13,7 @@ REVOKED_TOKENS = Table("revoked-tokens", list[str])
 RECENT_REVOKED_TOKENS = Table("recent-revoked-tokens", list[str])
 """The latest digests of the other transactions, oldest first. A token alone can cause those."""
 MAX_RECENT_TOKEN_COUNT = 200
+MAX_DELETION_COUNT = 50
 
 
 def record_token_deletions(transaction: Transaction, needs_key: bool) -> None:
@@ -53,3 +54,16 @@ def repeat_revocations(
         tokens = transaction.snapshot.get_all(records.TOKENS)
         names = sorted(tokens[digest].name for digest in deleted_digests)
         record_action(transaction, now, actor, "fork.revoke-tokens", names=names)
+
+
+def repeat_witnessed_revocations(transaction: Transaction, digests: Set[str]) -> bool:
+    """During a fork, delete one batch of revived tokens. Return whether there was any."""
+    revived = sorted(transaction.snapshot.get_all(records.TOKENS).keys() & digests)
+    if not revived or (fork := transaction.get(records.FORK)) is None:
+        return False
+    batch = set(revived[:MAX_DELETION_COUNT])
+    for digest in batch:
+        transaction.require_unchanged(records.TOKENS, digest)
+    repeat_revocations(transaction, batch, "", "coordinator", fork.detected_at)
+    record_token_deletions(transaction, needs_key=True)
+    return True

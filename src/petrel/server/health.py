@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -14,10 +15,10 @@ from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.publication import get_latest_version
-from petrel.metadata.rollbacks import record_rollback
+from petrel.metadata.rollbacks import LAST_ROLLBACK, record_rollback
 from petrel.metadata.rounds import RoundRule, has_upload_activity, is_backlog_full, list_backlog
 from petrel.placement.membership import Membership
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc.handshake import describe_pending_upgrade
 from petrel.rpc.methods import NodeStatus
 from petrel.rpc.peers import Peers
@@ -29,6 +30,7 @@ from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.restore_loader import load_restore_plan
+from petrel.server.revocation_witness import invalidate_revived_tokens
 from petrel.server.step_failures import StepFailures
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
@@ -200,6 +202,7 @@ async def join_cluster(
     rule: RoundRule,
     supervisor: MemberSupervisor,
     now: datetime,
+    fetch_fork_time: Callable[[], Awaitable[datetime]],
 ) -> None:
     """Create the cluster on the first start. Raises ConfigError if etcd holds another one."""
     config = directory.config
@@ -228,4 +231,9 @@ async def join_cluster(
     if replace(stored, format_version=records.FORMAT_VERSION) != expected:
         raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
     if recovery_id := supervisor.find_last_rollback():
+        if store.snapshot.get(LAST_ROLLBACK) != recovery_id:
+            with suppress(UnavailableError):  # The fork must be recorded even without a majority.
+                now = await fetch_fork_time()
         await store.run_transaction(record_rollback, recovery_id, now)
+        if store.snapshot.get(records.FORK):
+            await invalidate_revived_tokens(directory.path, store)

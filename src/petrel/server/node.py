@@ -43,6 +43,7 @@ from petrel.metadata.records import (
     STATISTICS,
     UPLOADS,
 )
+from petrel.metadata.revoked_tokens import RECENT_REVOKED_TOKENS, REVOKED_TOKENS
 from petrel.metadata.rounds import get_newest_round, has_upload_activity, list_backlog, list_rounds
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.upload_body import get_max_body_size
@@ -60,6 +61,7 @@ from petrel.server.logs import configure_logging
 from petrel.server.loops import Loop, run_loop
 from petrel.server.plaintext_erasure import PlaintextEraser
 from petrel.server.processes.launcher import ForkingLauncher
+from petrel.server.revocation_witness import store_revocations
 from petrel.server.scheduling.scheduler import PROBE_INTERVAL_SECONDS
 from petrel.server.services import Services
 from petrel.server.upload.writer import AttemptWriter
@@ -261,6 +263,9 @@ def list_steps(services: Services) -> list[Loop]:
         if coordinator.is_active and not migrations.is_current(store.snapshot):
             await services.migration.migrate_cluster()
 
+    async def copy_revocations() -> None:
+        await store_revocations(services.directory.path, store)
+
     async def compact_if_coordinating() -> None:
         if coordinator.is_active:
             await compact_history(services.etcd)
@@ -336,6 +341,12 @@ def list_steps(services: Services) -> list[Loop]:
             is_optional=True,
         ),
         Loop(coordinator.apply_changed_retention, [SETTINGS], is_optional=True),
+        Loop(
+            copy_revocations,
+            [REVOKED_TOKENS, RECENT_REVOKED_TOKENS],
+            idle_seconds=3600,
+            is_optional=True,
+        ),
         Loop(changes.store_node_list, [NODE_LIST]),
         Loop(create_endpoint_handlers(services).store_list, [NODE_LIST, KEYS], is_optional=True),
         Loop(

@@ -237,6 +237,7 @@ class Services:
             self.planner.rule,
             self.supervisor,
             self.schedule_monitor.get_time(),
+            self.schedule_monitor.fetch_fork_time,
         )
         await self.start_nonce.record_nonce()
 
