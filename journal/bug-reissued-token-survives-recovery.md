@@ -14,3 +14,6 @@ token that was issued again would stay. It could not tell a second revocation fr
 **Cost.** A program that passes its own `token` cannot use a revoked one again.
 
 **Test.** `test_revoked_token_cannot_be_issued_again` in `tests/admin/test_revoked_tokens.py`.
+
+A restore did not list the tokens that it deleted, so those could still be issued again. It now does, as
+`test_token_that_a_restore_invalidated_cannot_be_issued_again` shows.

@@ -12,3 +12,7 @@ operator exists. After a restore from an earlier backup, the token worked again.
 **Cost:** For a name that is no current operator, the command reads the audit log.
 
 **Test:** `test_repeated_operator_revocation_records_the_token` in `tests/admin/test_repeated_credentials.py`.
+
+A model that tested the access control then found that `operator revoke Dana` succeeded while `dana` kept
+her token, if a `Dana` had once been revoked. The command now fails and names the current spelling. The last
+test of that file shows it.

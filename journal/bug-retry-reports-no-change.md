@@ -12,6 +12,10 @@ the token.
 retry. A revocation of the caller's own name that gets `invalid_token` records the token, and the
 command succeeds if the token was valid at its start.
 
+**Second fix.** A model that tested the first found that a new `recover_operator()` call with the current
+token returned the earlier names, and revoked nothing. Only the same request ID now gets them, and a new one
+revokes the other tokens.
+
 **Cost.** Two small records in etcd.
 
 **Test.** `test_retried_*` in `tests/admin/test_overlapping_commands.py`.

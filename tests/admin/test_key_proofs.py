@@ -114,3 +114,15 @@ def test_token_alone_cannot_make_a_teacher_show_the_abstentions_of_one_site(netw
 
     with network.create_client() as client:
         assert not np.isnan(client.get_teacher(version).labels[:50]).all()
+
+
+@pytest.mark.parametrize("name", ["absent", "unknown"])
+def test_copies_of_expired_proofs_do_not_replace_the_challenge(network, name):
+    path, request = "/v1/admin/sites/resume", {"names": [name]}
+    send_signed_request(network, expired := fetch_challenge(network), path, request)
+    challenge = fetch_challenge(network)
+
+    for recorded_challenge in ("", "none", expired):
+        send_signed_request(network, recorded_challenge, path, request)
+
+    assert fetch_challenge(network) == challenge != expired

@@ -87,3 +87,13 @@ def test_retried_revocation_of_the_own_token_succeeds_and_records_it(network, lo
 
     digest = hash_token(network.operator.credentials.token)
     assert digest in read_revoked_tokens(network.cluster.directory)
+
+
+def test_recovery_with_the_current_token_revokes_the_operators_that_it_names(network):
+    run_operator_command(network, "operator", "recover", network.cluster.directory)
+    with OperatorClient.from_credentials(network.cluster.admin_credentials_path) as operator:
+        operator.add_operator("alice")
+
+        assert operator.recover_operator() == ["alice"]
+        assert [each.name for each in operator.list_operators()] == ["admin"]
+        assert operator.recover_operator() == []

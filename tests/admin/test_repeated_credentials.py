@@ -111,3 +111,11 @@ def test_history_shows_a_site_by_its_name_in_another_unicode_form(tmp_path):
         wait_for_histories(network.cluster)
         path = network.cluster.admin_credentials_path
         assert name in run_command(path, "site", "history", "Hôpital")
+
+
+def test_revocation_of_an_earlier_spelling_fails_while_the_operator_has_a_token(cluster):
+    cluster.operator.add_operator("Dana")
+    cluster.operator.revoke_operator("Dana")
+    cluster.operator.add_operator("dana")
+    output = run_command(cluster.admin_credentials_path, "operator", "revoke", "Dana", exit_code=1)
+    assert "'dana'" in output

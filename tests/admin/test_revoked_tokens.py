@@ -133,3 +133,13 @@ def test_revoked_token_cannot_be_issued_again(network):
     for issue_token in (network.operator.add_operator, network.operator.rotate_site_token):
         with pytest.raises(ProblemError, match="was revoked"):
             issue_token("site-7", token=token)
+
+
+def test_token_that_a_restore_invalidated_cannot_be_issued_again(network):
+    token = network.operator.add_operator("second").token
+    create_backup(network)
+    network.operator.revoke_operator("second")
+    restore_backup(network)
+
+    with pytest.raises(ProblemError, match="was revoked"):
+        network.operator.add_operator("second", token=token)

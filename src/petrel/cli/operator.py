@@ -16,7 +16,7 @@ from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import OperatorDetails, OperatorRole
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.names import compose_name, resolve_names
+from petrel.protocol.names import compose_name, fold_name, resolve_names
 
 
 @click.group()
@@ -68,6 +68,11 @@ def revoke_operator(client: OperatorClient, name: str) -> Output:
             raise
         # The token was valid for the list above, so it has been revoked since.
         operators = [other for other in known_operators if other.name != name]
+    for other in operators:
+        if name not in known_names and fold_name(other.name) == fold_name(name):
+            raise click.ClickException(
+                f"no operator is named {name!r}, but {other.name!r} has a token"
+            )
     if name not in known_names and not any(
         entry.action == "operator.revoke"
         and compose_name(entry.details["name"]) == compose_name(name)

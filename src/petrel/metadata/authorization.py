@@ -27,6 +27,8 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.privacy_settings import list_weakened_settings
 from petrel.protocol.settings import Settings
 
+PROBE_CHALLENGES = ("", "none")
+"""Those with which the HTTP API and the SDK start."""
 PROTECTED_TABLES: dict[str, Table[Any]] = {
     "the sites": records.SITES,
     "the proxy set": records.PROXY_SETS,
@@ -94,20 +96,23 @@ def invalidate_challenge(transaction: Transaction, challenge: str, now: datetime
 
 
 def invalidate_earlier_proofs(
-    transaction: Transaction, confirmed_paths: list[str], now: datetime
+    transaction: Transaction, signed_challenge: str, confirmed_paths: list[str], now: datetime
 ) -> None:
     """Replace the challenge if a signed action has confirmed a table that the key protects.
 
-    A proof does not cover its request's ID, so the record of the actions cannot order it.
+    A proof does not cover its request's ID, so the record of the actions cannot order it. Raises
+    StaleChallengeError for a probe. An expired challenge needs no replacement.
     """
     tables: list[Table[Any]] = [*PROTECTED_TABLES.values(), records.SETTINGS]
     if any(table.path in confirmed_paths for table in tables):
-        invalidate_current_challenge(transaction, now)
+        refuse_probe(transaction.snapshot, signed_challenge)
+        invalidate_challenge(transaction, signed_challenge, now)
 
 
-def invalidate_current_challenge(transaction: Transaction, now: datetime) -> None:
-    state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
-    invalidate_challenge(transaction, state.challenge, now)
+def refuse_probe(snapshot: Snapshot, signed_challenge: str | None) -> None:
+    """Raise StaleChallengeError for a client's first proof, which anyone can repeat for ever."""
+    if signed_challenge in PROBE_CHALLENGES:
+        authorize_read(snapshot, signed_challenge, "")
 
 
 def record_start_nonce(transaction: Transaction, nonce: str) -> None:

@@ -14,6 +14,7 @@ from petrel.metadata import records
 from petrel.metadata.administration import add_token, get_operators
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
+from petrel.metadata.operator_requests import Action, has_committed
 from petrel.metadata.records import Principal
 from petrel.protocol.cluster_key import StaleChallengeError
 
@@ -29,6 +30,7 @@ def recover_operator(
     token_sha256: str,
     signed_challenge: str | None,
     keep_other_tokens: bool,
+    request_id: str | None,
     actor: str,
     now: datetime,
 ) -> list[str]:
@@ -37,8 +39,20 @@ def recover_operator(
     With `keep_other_tokens`, the read-only ones stay. Idempotent. Raises StaleChallengeError.
     """
     principal = Principal("operator", FIRST_OPERATOR_NAME)
-    if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
-        return transaction.snapshot.get(LAST_REVOKED_NAMES) or []
+    is_issued = transaction.get_all(records.TOKENS).get(token_sha256) == principal
+    revoked = {
+        digest: holder.name
+        for digest, holder in get_operators(transaction.snapshot).items()
+        if not keep_other_tokens
+        or holder.role == "operator"
+        or holder.name.casefold() == FIRST_OPERATOR_NAME
+    }
+    if is_issued:
+        del revoked[token_sha256]
+        if has_committed(transaction.snapshot, Action(request_id or "", recover_operator.__name__)):
+            return transaction.snapshot.get(LAST_REVOKED_NAMES) or []
+        if request_id is None or not revoked:  # Without an ID, it may be a retry.
+            return []
     # A proof from a lost history must not be valid again.
     forks = map(transaction.snapshot.get, (records.FORK, records.UNCONFIRMED_FORK))
     state = (
@@ -49,14 +63,8 @@ def recover_operator(
     )
     if signed_challenge != (challenge := hashlib.sha256(msgspec.json.encode(state)).hexdigest()):
         raise StaleChallengeError(challenge)
-    revoked = {
-        digest: holder.name
-        for digest, holder in get_operators(transaction.snapshot).items()
-        if not keep_other_tokens
-        or holder.role == "operator"
-        or holder.name.casefold() == FIRST_OPERATOR_NAME
-    }
-    add_token(transaction, token_sha256, principal)
+    if not is_issued:
+        add_token(transaction, token_sha256, principal)
     for digest in revoked:
         transaction.delete(records.TOKENS, digest)
     transaction.put(LAST_RECOVERY, "", now)

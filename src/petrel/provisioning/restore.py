@@ -16,7 +16,7 @@ from petrel.metadata import high_water_marks, records, restoration
 from petrel.metadata.privacy_spending import SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
-from petrel.metadata.revoked_tokens import repeat_token_deletions
+from petrel.metadata.revoked_tokens import record_token_deletions, repeat_token_deletions
 from petrel.metadata.rounds import get_settings
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.accounting import get_prepaid_rho
@@ -158,6 +158,7 @@ def prepare_restore(
         repeat_token_deletions(changes, read_revoked_tokens(cluster_path))
     except OSError as error:
         raise ConfigError(f"cannot read the revoked tokens of {cluster_path}: {error}") from error
+    record_token_deletions(changes, needs_key=True)
     deleted_tokens = set(changes.get_writes(records.TOKENS))
     salvage = salvage_backup(
         backup,

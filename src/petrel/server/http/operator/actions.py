@@ -7,19 +7,19 @@ from datetime import datetime
 from typing import Any, TypeVar
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import operator_requests
+from petrel.etcd.transaction import Snapshot, Transaction, get_table_path
+from petrel.metadata import operator_requests, records
 from petrel.metadata.authorization import (
     authorize_read,
     authorize_writes,
     invalidate_challenge,
-    invalidate_current_challenge,
     invalidate_earlier_proofs,
     is_current_challenge,
+    refuse_probe,
 )
 from petrel.metadata.revoked_tokens import record_token_deletions
 from petrel.protocol.cluster_key import PROOF_HEADER
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
@@ -55,10 +55,7 @@ class OperatorActions:
         try:
             result = await self._run_and_record_refusal(caller, handle_request)
         except ApiError as error:
-            if error.code is ErrorCode.NOT_FOUND and caller and caller.signed_challenge is not None:
-                # An earlier request must not create the record whose absence this reports.
-                await self.store.run_transaction(invalidate_current_challenge, self.get_time())
-            elif _is_final_refusal(error):
+            if _is_final_refusal(error):
                 await self._invalidate_proof(caller)
             raise
         await self._invalidate_proof(caller)
@@ -114,9 +111,20 @@ class OperatorActions:
 
         def decide_and_authorize(transaction: Transaction) -> Result:
             with _announce_action_count(snapshot := transaction.snapshot):
-                result = decide(transaction, *arguments, caller.name, now)
+                challenge = caller.signed_challenge
+                try:
+                    result = decide(transaction, *arguments, caller.name, now)
+                except NotFoundError:
+                    # The refusal of a current proof keeps a delayed enrolment from committing.
+                    if records.SITES.path in map(get_table_path, transaction.key_conditions):
+                        refuse_probe(snapshot, challenge)
+                    raise
+                # Copies of an expired proof that change nothing must postpone no other request.
+                has_proof = challenge is not None and (
+                    transaction.has_writes or is_current_challenge(snapshot, challenge)
+                )
                 action = operator_requests.describe_action(
-                    transaction, request_id, decide.__name__, caller.signed_challenge is not None
+                    transaction, request_id, decide.__name__, has_proof
                 )
                 if operator_requests.has_committed(snapshot, action):
                     transaction.discard_writes()
@@ -125,8 +133,8 @@ class OperatorActions:
                     # An earlier request must not undo what this confirms.
                     if caller.request_id or caller.sent_after is not None:
                         operator_requests.record_commit(transaction, action)
-                    if action.has_proof:
-                        invalidate_earlier_proofs(transaction, action.table_paths, now)
+                    if challenge is not None:
+                        invalidate_earlier_proofs(transaction, challenge, action.table_paths, now)
                     return result
                 needs_key = authorize_writes(transaction, caller.signed_challenge, now, key_reason)
                 if caller.request_id:

@@ -79,6 +79,7 @@ class CredentialHandlers:
             token_sha256,
             caller.signed_challenge,
             not revoke_other_tokens,
+            caller.request_id,
             is_revocation=True,
         )
 
