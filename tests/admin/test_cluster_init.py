@@ -9,6 +9,7 @@ from cryptography import x509
 from petrel.cli.main import main
 from petrel.protocol.credentials import hash_token, read_credentials
 from petrel.provisioning.certificates import Authority
+from petrel.provisioning.node_changes import create_node_directory, plan_node_address
 from petrel.rpc.addresses import get_expiry
 from petrel.server.config import NodeDirectory
 
@@ -241,3 +242,20 @@ def test_supplied_certificate_is_installed_only_if_sites_accept_it(tmp_path):
     assert "replaced" in install_certificate(valid.certificate, valid.private_key)
     assert "public.crt: skipped" in run_cluster_command("renew-certificates", cluster).output
     assert (cluster / "node-0/public.crt").read_bytes() == valid.certificate
+
+
+@pytest.mark.parametrize(
+    ("bind_host", "added_host", "expected"),
+    [
+        ("192.0.2.1", "192.0.2.2", "192.0.2.2"),
+        ("192.0.2.9", "192.0.2.1", "192.0.2.9"),
+        ("127.0.0.1", "192.0.2.2", "127.0.0.1"),
+    ],
+)
+def test_added_node_binds_no_address_of_another_host(tmp_path, bind_host, added_host, expected):
+    run_cluster_command("init", tmp_path, "--hosts=192.0.2.1", f"--bind-host={bind_host}")
+    addresses = NodeDirectory(tmp_path / "node-0").config.nodes
+    addresses.append(plan_node_address(addresses, added_host, None))
+    assert (
+        NodeDirectory(create_node_directory(tmp_path, addresses, [])).config.bind_host == expected
+    )

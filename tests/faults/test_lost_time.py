@@ -166,6 +166,20 @@ def test_close_waits_for_a_retry_whatever_the_gateway_does_next(network, fault):
         network.close_round(number)
 
 
+def test_close_waits_for_a_failover_from_a_paused_node_without_attempts(network):
+    operator, number = network.operator, begin_round(network, 15).round
+    process = psutil.Process(network.cluster.get_process_id(2))
+    process.suspend()
+    try:
+        for site_index in range(MIN_UPLOADS):
+            wait_until(partial(try_upload, network, site_index, number))
+        closed_at = wait_until(lambda: operator.get_round(number).closed_at)
+        # The SDK gives a silent node up after 8 s of an upload.
+        assert closed_at > operator.get_round(number).deadline + timedelta(seconds=8)
+    finally:
+        process.resume()
+
+
 def test_close_waits_for_the_retry_of_an_attempt_whose_gateway_has_a_hung_etcd(network):
     operator, current = network.operator, begin_round(network, 25)
     number, [etcd] = current.round, find_processes(network, [2], "etcd")
@@ -201,6 +215,7 @@ async def test_close_waits_for_an_attempt_of_a_removed_gateway():
     peers = SimpleNamespace(
         registry=SimpleNamespace(node_list=create_node_list(addresses, removed_nodes=[1])),
         statuses={0: None},
+        refusing_nodes=set(),
         call=AsyncMock(return_value=ScheduleReport(time.time(), 1000, 0, 0, None)),
     )
     observation = await ScheduleMonitor(peers, None, None).observe_cluster()

@@ -12,7 +12,7 @@ from petrel.files.atomic_writes import replace_private_file
 from petrel.files.directories import sync_directory
 from petrel.provisioning import cluster_directory, node_addresses
 from petrel.provisioning.cluster_directory import REMOVED_FILE, get_node_path, list_node_paths
-from petrel.rpc.addresses import NodeAddress
+from petrel.rpc.addresses import EVERY_ADDRESS, NodeAddress
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory
 
@@ -46,20 +46,14 @@ def create_node_directory(
     """Atomically create the directory of the last node of `addresses`. Raises ConfigError."""
     node_index, address = len(addresses) - 1, addresses[-1]
     template = NodeDirectory(list_node_paths(cluster_path)[-1])
-    template_host = template.config.nodes[template.config.node_index].host
-    default_bind_hosts = [node_addresses.get_default_bind_host(template_host)]
-    default_bind_hosts += [] if node_addresses.is_loopback(template_host) else ["0.0.0.0"]
-    has_default_bind_host = template.config.bind_host in default_bind_hosts
     node_config = replace(
         template.config,
         node_index=node_index,
         nodes=list(addresses),
         removed_nodes=sorted(removed_nodes),
         node_list_version=0,
+        bind_host=_select_bind_host(template.config, address.host),
     )
-    if has_default_bind_host:
-        bind_host = node_addresses.get_default_bind_host(address.host)
-        node_config = replace(node_config, bind_host=bind_host)
     files = cluster_directory.read_authorities(cluster_path).issue_node_files(node_index, address)
     files[config.CONFIG_FILE] = msgspec.toml.encode(node_config)
     path = get_node_path(cluster_path, node_index)
@@ -135,6 +129,19 @@ def reset_node_list(cluster_path: Path, known_addresses: Sequence[NodeAddress]) 
             node_list_version=2 if has_changed else 1,
         )
         _replace_file(node.path / config.CONFIG_FILE, msgspec.toml.encode(node_config))
+
+
+def _select_bind_host(template: NodeConfig, host: str) -> str:
+    """Return the equivalent of `template.bind_host` for a new node on `host`."""
+    template_host = template.nodes[template.node_index].host
+    default_bind_hosts = [node_addresses.get_default_bind_host(template_host)]
+    default_bind_hosts += [] if node_addresses.is_loopback(template_host) else ["0.0.0.0"]
+    if (bind_host := template.bind_host) in default_bind_hosts:
+        return node_addresses.get_default_bind_host(host)
+    is_on_every_host = bind_host in (EVERY_ADDRESS, "0.0.0.0") or node_addresses.is_loopback(
+        bind_host
+    )
+    return bind_host if is_on_every_host or host == template_host else host
 
 
 def _replace_file(path: Path, content: bytes) -> None:

@@ -5,9 +5,10 @@ a change. Two nodes whose statuses name different node lists then exchange those
 """
 
 import asyncio
+import errno
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 
 import structlog
@@ -15,6 +16,7 @@ import structlog
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.connection import Connection
 from petrel.rpc.failure_detector import FailureDetector
 from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
@@ -43,6 +45,8 @@ class Peers(PeerTransport):
         super().__init__(node_index, registry, certificates)
         self.statuses: dict[int, NodeStatus] = {}
         """The last status of each reachable node."""
+        self.refusing_nodes: set[int] = set()
+        """Those whose last connection attempt failed at once, as with a stopped process."""
         self._contact_times: dict[int, float] = {}
         self._subscribers: set[asyncio.Event] = set()
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
@@ -166,7 +170,7 @@ class Peers(PeerTransport):
         while True:
             try:
                 with suppress(ApiError, OSError), ExitStack() as cleanup:
-                    connections = await self.connect_node(node_index, cleanup)
+                    connections = await self._connect_and_record_refusal(node_index, cleanup)
                     for connection in connections:
                         connection.report_loss = self._exchange_requests[node_index].set
                     await self._exchange_statuses(
@@ -179,6 +183,21 @@ class Peers(PeerTransport):
                 logger.warning("peer unreachable", peer=node_index)
                 self._notify_subscribers()
             await asyncio.sleep(max(SAMPLE_INTERVAL_SECONDS, self._min_interval_seconds))
+
+    async def _connect_and_record_refusal(
+        self, node_index: int, cleanup: ExitStack
+    ) -> Sequence[Connection]:
+        is_refused = False
+        try:
+            return await self.connect_node(node_index, cleanup)
+        except OSError as error:
+            is_refused = not isinstance(error, TimeoutError) and error.errno != errno.EHOSTUNREACH
+            raise
+        finally:
+            if is_refused:
+                self.refusing_nodes.add(node_index)
+            else:
+                self.refusing_nodes.discard(node_index)
 
     async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> None:
         """Return or raise ApiError once the node has failed."""

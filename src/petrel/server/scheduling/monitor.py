@@ -5,7 +5,8 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from datetime import UTC, datetime
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 
 from petrel.etcd.store import READ_TIMEOUT_SECONDS
 from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
@@ -32,6 +33,8 @@ POLL_SECONDS = 5.0
 QUIET_POLL_FACTOR = 8
 FREQUENT_POLL_DURATION_SECONDS = 6.0
 LATE_REPORT_SECONDS = 0.25
+FAILOVER_TIME = timedelta(seconds=10)
+"""The time in which the SDK gives up an unresponsive node and reaches another."""
 
 
 class ScheduleMonitor:
@@ -108,9 +111,13 @@ class ScheduleMonitor:
         serving = {i for i, r in self._reports.items() if r.report.serving_seconds is not None}
         # A removed node can leave live attempts behind.
         silent_nodes = frozenset(range(len(self._peers.registry.node_list.states))) - serving
-        return merge_reports(
+        observation = merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
+        # A site may be waiting at an unresponsive node, which registers no attempt.
+        if self._peers.registry.node_list.voters - {*self._reports, *self._peers.refusing_nodes}:
+            return replace(observation, upload_delay=max(observation.upload_delay, FAILOVER_TIME))
+        return observation
 
     def record_queue_delay(self, delay_seconds: float) -> None:
         """Count a socket's wait for its handshake until its upload, if it has one, has begun."""
@@ -159,6 +166,8 @@ class ScheduleMonitor:
         history.record_service(now - stall_seconds)
         if 0 < recovered_at < history.recovered_at:
             self._report_outage(history.recovered_at - history.outage_seconds)
+            delay_seconds = min(history.outage_seconds, FAILOVER_TIME.total_seconds())
+            self._queue_delay.add_value(delay_seconds, now)
         return True
 
     async def _request_report(self, node_index: int) -> ReceivedReport:
