@@ -1,12 +1,16 @@
 """One node's slow clock must not shorten the lost history of a fork."""
 
+import time
 from datetime import UTC, datetime
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
+from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.reports import ScheduleReport
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -77,3 +81,19 @@ def test_slow_clock_does_not_date_a_declared_loss(cluster, slow_index):
 
     cluster.wait_until_ready()
     assert cluster.operator.get_fork_report().fork.detected_at >= lost_until
+
+
+@pytest.mark.parametrize("wrong_offset", [-1800, 1800])
+async def test_outvoted_clock_does_not_date_a_fork_after_a_node_stops(wrong_offset):
+    async def report_time(node_index, *_):
+        return ScheduleReport(time.time() + wrong_offset * (node_index == 0), 0, 0, 0, None)
+
+    peers = Mock(call=report_time, statuses={0, 1, 2})
+    peers.registry.node_list.voters = frozenset(peers.statuses)
+    monitor = ScheduleMonitor(peers, None, lambda: True)
+    monitor._merge_reports = Mock()
+    await monitor.observe_cluster()
+    peers.statuses.remove(2)
+    await monitor.observe_cluster()
+
+    assert (await monitor.fetch_fork_time()).timestamp() == pytest.approx(time.time(), abs=600)

@@ -61,6 +61,7 @@ class ScheduleMonitor:
         self._is_frequent_until = 0.0
         self._should_poll = asyncio.Event()
         self._clock_offset: float | None = None
+        self._fork_clock_offset = math.inf
         self._clock_jumped_at: float | None = None
 
     def get_time(self) -> datetime:
@@ -68,13 +69,14 @@ class ScheduleMonitor:
         return self._apply_clock_offset(self._clock_offset)
 
     async def fetch_fork_time(self) -> datetime:
-        """Like `get_time`, but of two median clocks the later one. Raises UnavailableError.
+        """Like `get_time`, but starting from the later of two median clocks.
 
         A fork is often found before the first poll, and an early date would understate its loss.
+        Raises UnavailableError.
         """
         if not self._reports:
             await self.observe_cluster()
-        return self._apply_clock_offset(select_clock_offset(self._reports.values(), math.inf))
+        return self._apply_clock_offset(self._fork_clock_offset)
 
     def _apply_clock_offset(self, clock_offset: float | None) -> datetime:
         now = time.time()
@@ -101,6 +103,9 @@ class ScheduleMonitor:
         self._reports, self._polled_at = dict(calls.results), started_at
         previous = self._clock_offset
         self._clock_offset = select_clock_offset(self._reports.values(), previous)
+        self._fork_clock_offset = select_clock_offset(
+            self._reports.values(), self._fork_clock_offset
+        )
         if previous is not None and abs(self._clock_offset - previous) > MIN_OUTAGE_SECONDS:
             self._clock_jumped_at = started_at
         return self._merge_reports(started_at)
