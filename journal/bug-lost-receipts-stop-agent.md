@@ -12,7 +12,7 @@ The lookup of such a receipt answers `not_found`. The agent retried it for ever,
 
 ## Fix
 
-The agent leaves that round, and the report omits it. An upload whose outcome in that round was unknown stays unknown, because nothing can decide it.
+The agent leaves that round, and the report omits it. An upload whose outcome in that round was unknown stays unknown, because nothing can decide it. A model that tested the fix found that this stopped an agent with a deterministic learner. So an upload that names a later round, as the agent's do, is then a new upload (`test_unknown_outcome_without_receipts_ends_with_an_upload_to_a_named_round`).
 
 ## Cost
 

@@ -24,7 +24,7 @@ One case remains. A site accepts a set after the last backup, the cluster is res
 
 An attempt refused teachers instead, whenever the cluster has a lost history and the accepted set has a successor. It failed `test_restore_changes_no_order`, by refusing a site whose order was certain. After any restore, every later update would have stopped the downloads and agents of all sites until they accept it, although a site must be able to keep its order.
 
-A narrower refusal works, and is kept. It applies if a later set preceded the recovery or was added in its first round, and the site has selected no set since. It refuses only `.npy` files, because a `Teacher` and a table carry their image IDs. `test_labels_without_ids_are_refused_while_an_acceptance_may_be_lost` shows it. A site that had not accepted that set must then accept its own once, although a restore otherwise needs no action of sites. `GET /v1/site` has the field `may_have_lost_acceptance` for it.
+A narrower refusal works, and is kept. It applies if a later set preceded the recovery or was added in its first round, and the site has selected no set since. It refuses only `.npy` files, because a `Teacher` and a table carry their image IDs. `test_labels_without_ids_are_refused_while_an_acceptance_may_be_lost` shows it. A site that had not accepted that set must then accept its own once, although a restore otherwise needs no action of sites. `GET /v1/site` has the field `may_have_lost_acceptance` for it. Sites that were enrolled after the recovery were exempt at first, until a model that tested the fix enrolled a lost site again (`test_labels_without_ids_are_refused_if_the_enrolment_was_lost_too`).
 
 The earlier order remains for a program that ignores a teacher's `image_ids`, and for a `.npy` file if the update was lost too and has not been repeated in that round, or a fork is not acknowledged yet. Where the update is lost, no record differs from those of a restore that lost nothing, so only a refusal of every site after every restore would cover it. `test_download_has_the_order_of_a_lost_acceptance` is expected to fail.
 

@@ -20,6 +20,8 @@ A learner saved one of these lists beside its weights. `torch.load` refused the 
 
 The first fix kept `image_ids` read-only. Only a plain list has a pickle without a global, and a copy at each access would make a loop over `image_ids[index]` quadratic, with up to 10,000,000 images.
 
+The agent at first gave `predict` a new list in each round. A model that tested the fix kept the first list and shuffled it, and its arrays were uploaded. The agent now keeps one list per set (`test_array_is_refused_after_a_change_of_an_earlier_rounds_ids`).
+
 ## Cost
 
 The error now comes at the next positional use, not at the change. After its first access, `labels` compares only the length and 64 or more evenly spaced IDs, since programs call it for each sample. That detects a shuffle, but can miss a caller's edit of single entries. Uploads always compare every ID. A client keeps the list of each set whose IDs the caller has read.

@@ -56,6 +56,14 @@ def predict_in_order(self, proxy_set):
     return predict_scores(self, proxy_set)
 RecordingLearner.distill, RecordingLearner.predict = distill_in_reverse, predict_in_order
 """
+SHUFFLE_FIRST_IMAGE_IDS = """
+predict_scores, lists = RecordingLearner.predict, []
+def predict_and_keep_ids(self, proxy_set):
+    lists.append(proxy_set.image_ids)
+    return predict_scores(self, proxy_set)
+RecordingLearner.predict = predict_and_keep_ids
+RecordingLearner.distill = lambda self, teacher: lists[0].reverse()
+"""
 FORK_INSIDE_LOCK = """
 import os, sys
 from pathlib import Path
@@ -378,6 +386,18 @@ def test_learner_that_reorders_the_teachers_ids_predicts_in_the_accepted_order(n
     network.close_round(number)
     wait_for_uploads(network, [site])
     assert len(site.list_predictions()[-1]["versions"]) == 1
+
+
+@pytest.mark.slow
+def test_array_is_refused_after_a_change_of_an_earlier_rounds_ids(network, site):
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(SHUFFLE_FIRST_IMAGE_IDS)
+    site.start_agent()
+    number = wait_for_uploads(network, [site])
+    network.upload_round()
+    network.close_round(number)
+    wait_until(lambda: "in place" in (log := site.read_log()) or log.count("is saved") > 1)
+    assert site.read_log().count("is saved") == 1
 
 
 def test_forked_worker_of_a_killed_agent_does_not_hold_its_lock(tmp_path):

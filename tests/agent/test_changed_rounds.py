@@ -6,9 +6,10 @@ from contextlib import ExitStack
 
 import pytest
 
+from petrel import OutcomeUnknownError
 from tests.admin.operator_support import wait_until
 from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
-from tests.client.ordered_network import start_ordered_network
+from tests.client.ordered_network import drop_receipt, start_ordered_network
 
 STOP_BEFORE_READING_THE_ROUND = """
 from petrel import Client
@@ -52,14 +53,9 @@ def test_retracted_model_does_not_vote_in_the_round_after_the_retraction(ordered
     assert site.list_predictions()[-1]["versions"] == []
 
 
-def test_lost_receipts_stop_neither_the_agent_nor_the_report(ordered, site):
-    network = ordered.network
-    site.start_agent()
-    assert wait_for_uploads(network, [site]) == 1
-    site.process.kill()
-    site.process.wait()
+def lose_first_receipts(ordered):
     for _ in range(3):
-        network.publish_round()
+        ordered.network.publish_round()
 
     def find_archived_receipts():
         backup = ordered.create_backup()
@@ -68,6 +64,30 @@ def test_lost_receipts_stop_neither_the_agent_nor_the_report(ordered, site):
     backup, path = wait_until(find_archived_receipts)
     path.write_bytes(b"")
     ordered.restore_backup(backup)
+
+
+def test_unknown_outcome_without_receipts_ends_with_an_upload_to_a_named_round(ordered):
+    site = ordered.add_site()
+    with ordered.create_client(site, retry_seconds=0) as client:
+        scores = ordered.create_scores(client.get_proxy_set(), 0)
+        with ordered.intercept_requests(drop_receipt), pytest.raises(OutcomeUnknownError):
+            client.upload_predictions(scores)
+    lose_first_receipts(ordered)
+
+    with ordered.create_client(site) as client:
+        with pytest.raises(OutcomeUnknownError, match="lost"):
+            client.upload_predictions(scores)
+        number = ordered.get_round_number()
+        assert client.upload_predictions(scores, round_number=number).round == number
+
+
+def test_lost_receipts_stop_neither_the_agent_nor_the_report(ordered, site):
+    network = ordered.network
+    site.start_agent()
+    assert wait_for_uploads(network, [site]) == 1
+    site.process.kill()
+    site.process.wait()
+    lose_first_receipts(ordered)
 
     site.start_agent()
     wait_for_uploads(network, [site])

@@ -311,6 +311,25 @@ def test_labels_without_ids_are_refused_while_an_acceptance_may_be_lost(
 
 
 @pytest.mark.slow
+def test_labels_without_ids_are_refused_if_the_enrolment_was_lost_too(ordered, tmp_path):
+    ordered.abandon_round()
+    backup = ordered.create_backup()
+    site, _ = enrol_site(ordered)
+    set_id = ordered.update_proxy_set(table := ordered.create_table())
+    ordered.call_client(site, 1, "accept_proxy_set", set_id)
+    ordered.restore_backup(backup)
+    ordered.operator.add_sites([site.name], tokens=[site.token])
+    ordered.update_proxy_set(table)
+    with pytest.raises(ArrayOrderError, match="may have lost"):
+        ordered.call_client(site, 0, "get_latest_teacher").save(tmp_path / "labels.npy")
+
+    ordered.abandon_round()
+    new_site, _ = enrol_site(ordered)
+    ordered.update_proxy_set()
+    ordered.call_client(new_site, 0, "get_latest_teacher").save(tmp_path / "labels.npy")
+
+
+@pytest.mark.slow
 def test_later_update_needs_no_action_of_a_restored_site(ordered, tmp_path):
     ordered.abandon_round()
     site, _ = enrol_site(ordered)

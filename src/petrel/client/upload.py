@@ -189,7 +189,7 @@ class Uploader:
         deadline = time.monotonic() + wait_seconds
         receipt = None
         if (unresolved_round := self._transfer.record.unresolved_round) is not None:
-            receipt = self._find_receipt(unresolved_round)
+            receipt = self._find_earlier_receipt(unresolved_round, requested_round)
         if receipt is not None and receipt.round_state != "abandoned":
             logger.warning("An earlier run saved these predictions in round %d.", receipt.round)
         while receipt is None or receipt.round_state == "abandoned":
@@ -203,6 +203,24 @@ class Uploader:
                 logger.warning("Round %s; uploading again.", problem)
             receipt = self._send_body(requested_round, deadline)
         return msgspec.structs.replace(receipt, round_state=None, teacher_version=None)
+
+    def _find_earlier_receipt(
+        self, round_number: int, requested_round: int | None
+    ) -> Receipt | None:
+        """If a restore lost the round's receipts, a later `requested_round` makes a new upload."""
+        try:
+            return self._find_receipt(round_number)
+        except ProblemError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            if requested_round is None or requested_round <= round_number:
+                raise PetrelError(
+                    f"{error}; to send the predictions as a new upload, pass the open --round"
+                ) from error
+        self._transfer.update_record(
+            idempotency_key=_create_idempotency_key(), upload_id=None, unresolved_round=None
+        )
+        return None
 
     def _send_body(self, requested_round: int | None, deadline: float) -> Receipt | None:
         """Return None if the round closed first, and the next one may be used."""

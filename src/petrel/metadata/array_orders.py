@@ -49,8 +49,7 @@ def may_have_lost_acceptance(
     histories = snapshot.get_all(records.LOST_HISTORIES).values()
     last_lost_round = max((each.last_round for each in histories), default=0)
     order = get_stored_order(snapshot, site_name)
-    is_new_site = snapshot.get_all(records.SITES)[site_name].first_round > last_lost_round
-    if is_new_site or (order.is_accepted and order.write_round > last_lost_round):
+    if not last_lost_round or (order.is_accepted and order.write_round > last_lost_round):
         return False
     own_set, *later_sets = proxy_sets[order.proxy_set_number :]
     return any(

@@ -41,6 +41,7 @@ class CheckpointedModel:
         self._max_count = max_count
         self._loaded_number: int | None = None
         self._verified_best_number: int | None = None
+        self._image_id_lists: dict[str, list[str]] = {}
 
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
         """Save the initial model, or score every checkpoint on the current validation data.
@@ -135,7 +136,9 @@ class CheckpointedModel:
             return error
 
     def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
-        proxy_set = copy.copy(proxy_set)  # `distill` may have shuffled the shared `image_ids`.
+        # `distill` may shuffle the teacher's `image_ids`, or those of an earlier `predict`.
+        proxy_set = copy.copy(proxy_set)
+        proxy_set.share_image_ids(self._image_id_lists)
         with self._use_checkpoint(lineage.latest), translate_learner_errors("predict"):
             scores = self._learner.predict(proxy_set)
         try:
