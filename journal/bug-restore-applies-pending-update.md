@@ -16,4 +16,4 @@ The acknowledgement, which follows the repeated changes, still applies it.
 **Cost.** If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
 Another pending update applies one round later. Over 100 updates of one round do not fit the transaction, and apply at once.
 
-**Tests.** The last two tests of `tests/admin/test_repeated_updates.py` failed before the fix.
+**Tests.** The two tests with `pending_in_a_backup` in their names in `tests/admin/test_repeated_updates.py` failed before the fix.

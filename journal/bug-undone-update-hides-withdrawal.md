@@ -12,7 +12,12 @@ and guarded retractions.
 
 **Fix.** An update compares its image keys with those of the open round, and records whether it withdraws any.
 
-**Cost.** One field in each proxy set. A set from an earlier release lacks it, and is still judged by the count.
-That matters only if a recovery finds a round unpublished that precedes an update from before the upgrade.
+**Second fix.** A set from an earlier release lacks that record, and was at first still judged by the count. A model
+that tested the fix restored a backup of 0.3.0 with such an update [pending](bug-restore-applies-pending-update.md),
+and the images returned. Such a set now counts as withdrawing images unless it has every key ever assigned.
 
-**Tests.** The first two tests of `tests/admin/test_repeated_updates.py` failed before the fix.
+**Cost.** One field in each proxy set. For a pending set of an earlier release, the confirmation can ask to abandon
+the round although nothing is withdrawn.
+
+**Tests.** The first two tests of `tests/admin/test_repeated_updates.py` failed before the first fix, and the last
+one before the second.

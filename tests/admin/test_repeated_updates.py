@@ -1,14 +1,20 @@
 """Proxy-set updates that are repeated or undone after a restore or a rollback."""
 
 import pytest
+from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata import records
+from petrel.metadata.lost_changes import describe_withdrawn_images
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_changes import CONFIRM, abandon_open_round
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.metadata.test_schedule import create_round
 
 pytestmark = pytest.mark.slow
 ADDED_IDS = [f"image-{index:07d}" for index in range(1000, 1010)]
@@ -103,3 +109,17 @@ def test_update_that_is_pending_in_a_backup_still_withdraws_its_images(network):
     network.publish_round()
     assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS) - 100
     assert "withdrawn earlier" in update_proxy_set(network, OLD_IDS, exit_code=1)
+
+
+def test_pending_set_of_release_0_3_hides_no_withdrawal():
+    """Set 1 replaces 10 of 100 images, set 2 undoes that, and set 3 repeats it."""
+    transaction = Transaction(Snapshot())
+    for number, (name, first_round) in enumerate(zip("ABAB", (1, 2, 2, 3), strict=True)):
+        key_count = 110 if number else 100
+        proxy_set = records.ProxySet(number, name, 100, ["finding"], [0], key_count, first_round)
+        transaction.put(records.PROXY_SETS, number, proxy_set)
+    round_ = replace(create_round(), proxy_set_number=2)
+    transaction.put(records.ROUNDS, round_.number, round_)
+    snapshot = Snapshot().apply_changes(KeyChange(*each, 1) for each in transaction.writes.items())
+
+    assert describe_withdrawn_images(snapshot, round_)

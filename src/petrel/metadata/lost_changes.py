@@ -61,7 +61,8 @@ def _withdraws_images(earlier: records.ProxySet, later: records.ProxySet) -> boo
         return False
     if later.withdraws_images is not None:
         return later.withdraws_images
-    return later.image_count - earlier.image_count < later.image_key_count - earlier.image_key_count
+    # Counts rule a withdrawal out only if the set has every key.
+    return later.image_count < later.image_key_count
 
 
 def _has_replaced_labels(snapshot: Snapshot, round_: records.Round) -> bool:
