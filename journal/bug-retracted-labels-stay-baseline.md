@@ -6,7 +6,7 @@
 
 **Cause.** A cell that the baseline withholds takes its first later label. The baseline restarted only if its own version was retracted.
 
-**Fix.** A replacement clears each cell of the baseline that has no label in an unretracted version.
+**Fix.** If no unretracted version since the baseline has a cell, a replacement gives that cell of the baseline its last unretracted label, or none. A first fix also counted versions before the baseline, and a model that tested it found the same alert.
 
 **Cost.** A finding that every unpruned version withholds also gets a new baseline.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The search took a version without a score for a correct one, but a withheld cell keeps its state.
 
-**Fix.** The search skips versions that have no trusted label for the finding.
+**Fix.** The search skips versions that have no trusted label for the finding. If it ends at pruned labels, the alert names the first version; a model that tested the first fix found that case.
 
 **Cost.** None.
 

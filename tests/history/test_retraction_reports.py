@@ -5,6 +5,7 @@ import pytest
 
 from petrel.protocol.proxy_set import join_image_ids
 from tests.admin.operator_support import create_predictions, wait_for_histories
+from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
@@ -78,23 +79,31 @@ def list_alerts(network):
     return {(alert.kind, alert.finding) for alert in network.operator.get_status().alerts}
 
 
-def test_inversion_is_dated_before_a_version_that_withholds_its_finding(network):
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_inversion_is_dated_before_a_version_that_withholds_its_finding(network, is_pruned):
     for _ in range(3):
         network.publish_round()
     network.publish_round(change=omit_second_finding)
+    if is_pruned:
+        wait_for_histories(network.cluster)
+        run_operator_command(network, "teacher", "prune", "--keep=1")
     set_inverted_reference_labels(network)
     network.publish_round()
     assert list_inversion_onsets(network) == [1]
 
 
-def test_retracted_first_labels_of_a_finding_are_no_baseline(network):
-    for _ in range(4):
+@pytest.mark.parametrize("early_count", [0, 2])
+def test_retracted_first_labels_of_a_finding_are_no_baseline(network, early_count):
+    for _ in range(early_count):
+        network.publish_round()
+    for _ in range(early_count, 4):
         network.publish_round(change=omit_second_finding)
     version = network.publish_round(change=invert_last_finding)
     wait_for_histories(network.cluster)
     network.operator.retract_teachers(version, "test")
     network.publish_round()
     assert list_alerts(network) == set()
+    assert wait_for_histories(network.cluster).findings[1].drift < 0.05
 
 
 @pytest.mark.parametrize("is_reordered", [False, True])

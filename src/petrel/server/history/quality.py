@@ -180,11 +180,12 @@ def assess_version(
     manifest: Manifest,
     codes: Codes,
     reference: Reference | None,
-    unretracted_samples: Sequence[Codes] = (),
+    unretracted_samples: Sequence[tuple[int, Codes]] = (),
 ) -> Assessment:
     """`codes` is the version's sample. The result has the baseline of the next version.
 
-    For a replacement, `unretracted_samples` has earlier labels of its withheld cells, newest first.
+    For a replacement, `unretracted_samples` has the number and the sample of earlier versions with
+    labels that it withholds, newest first.
     """
     previous = _load_codes(baseline.previous_codes, codes)
     is_restored = is_replacement(manifest)
@@ -192,10 +193,12 @@ def assess_version(
     has_labels = bool((codes != NAN_CODE).any())
     baseline = _discard_outdated(baseline, manifest, reference)
     best_versions = dict(baseline.best_versions)
-    last_codes = reduce(_fill_withheld, unretracted_samples if is_restored else [previous], codes)
+    earlier = [sample for _, sample in unretracted_samples] if is_restored else [previous]
+    last_codes = reduce(_fill_withheld, earlier, codes)
     base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
     if is_restored:
-        base[last_codes == NAN_CODE] = NAN_CODE
+        later = [sample for number, sample in unretracted_samples if number >= baseline.version]
+        base = np.where(reduce(_fill_withheld, later, codes) == NAN_CODE, last_codes, base)
     noise_levels = dict(baseline.noise_levels)
     best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
     scored = (

@@ -194,7 +194,8 @@ class VersionRecorder:
         first_kept_version = publication.get_first_kept_version(snapshot)
         kept = [each for each in earlier if each.version >= first_kept_version]
         # A version that withholds the finding has the state of the version before it.
-        scored = [each for each in kept if quality.get_coverage_by_finding(each).get(alert.finding)]
+        covering = [m for m in earlier if quality.get_coverage_by_finding(m).get(alert.finding)]
+        scored = [each for each in covering if each.version >= first_kept_version]
         index, step = len(scored), 1
         while step:
             if step <= index and await is_inverted(scored[index - step]):
@@ -202,8 +203,9 @@ class VersionRecorder:
                 alert = replace(alert, version=scored[index].version)
             else:
                 step //= 2
-        # A pruned version cannot be restored.
-        can_restore = not earlier or (kept and kept[0].version < alert.version)
+        # A pruned version can be neither checked nor restored.
+        is_checked = index > 0 or len(scored) == len(covering)
+        can_restore = not earlier or (is_checked and kept and kept[0].version < alert.version)
         return alert if can_restore else replace(alert, version=earlier[0].version)
 
     async def _list_unretracted(self, snapshot: Snapshot, manifest: Manifest) -> list[Manifest]:
@@ -217,8 +219,8 @@ class VersionRecorder:
 
     async def _read_unretracted_samples(
         self, snapshot: Snapshot, baseline: Baseline, replacement: Manifest
-    ) -> list[Codes]:
-        """Return earlier samples that have labels which `replacement` withholds, newest first."""
+    ) -> list[tuple[int, Codes]]:
+        """Return the `unretracted_samples` of `quality.assess_version`."""
         first_kept_version = publication.get_first_kept_version(snapshot)
         unretracted = await self._list_unretracted(snapshot, replacement)
         kept = [each for each in unretracted if each.version >= first_kept_version]
@@ -226,13 +228,14 @@ class VersionRecorder:
         for source in quality.select_label_sources(replacement, kept):
             with suppress(LostFileError, UnavailableError):
                 if source.proxy_set == replacement.proxy_set:
-                    samples.append(await read_teacher_rows(self.codes, source, indices))
+                    codes = await read_teacher_rows(self.codes, source, indices)
+                    samples.append((source.version, codes))
                 elif mapping := await self._load_mapping(source.proxy_set, replacement):
                     rows = mapping.rows[indices]
                     codes = await read_teacher_rows(self.codes, source, rows.clip(min=0))
                     positions = np.where(rows < 0, -1, np.arange(len(rows)))
                     sample_mapping = CellMapping(positions, mapping.columns)
-                    samples.append(sample_mapping.convert_cells(codes, NAN_CODE))
+                    samples.append((source.version, sample_mapping.convert_cells(codes, NAN_CODE)))
         return samples
 
     async def _find_inversions(self, snapshot: Snapshot, manifest: Manifest) -> set[str]:
