@@ -13,7 +13,11 @@ restore, undoing it again was refused, because 1,500 images "were withdrawn earl
 update. It no longer does while the rounds are paused, which is how the manual says to keep an update undoable.
 The acknowledgement, which follows the repeated changes, still applies it.
 
-**Cost.** If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
+**Second fix.** A model that tested this change enrolled a site again that had joined after the update. It got the
+earlier set's array order. A set now records that it was postponed, and a site that joins in the round before gets
+the order of the next round. `test_site_that_joins_after_a_restore_has_the_order_of_the_postponed_set` failed before that.
+
+**Cost.** One field in each proxy set. If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
 Another pending update applies one round later. Over 100 updates of one round do not fit the transaction, and apply at once.
 
 **Tests.** The two tests with `pending_in_a_backup` in their names in `tests/admin/test_repeated_updates.py` failed before the fix.

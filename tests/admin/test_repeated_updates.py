@@ -111,6 +111,16 @@ def test_update_that_is_pending_in_a_backup_still_withdraws_its_images(network):
     assert "withdrawn earlier" in update_proxy_set(network, OLD_IDS, exit_code=1)
 
 
+def test_site_that_joins_after_a_restore_has_the_order_of_the_postponed_set(network):
+    update_proxy_set(network, OLD_IDS[::-1])
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+
+    network.operator.add_sites(["late"])
+
+    assert network.operator.list_sites()[-1].has_newest_proxy_set
+
+
 def test_pending_set_of_release_0_3_hides_no_withdrawal():
     """Set 1 replaces 10 of 100 images, set 2 undoes that, and set 3 repeats it."""
     transaction = Transaction(Snapshot())
