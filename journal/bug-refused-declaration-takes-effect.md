@@ -17,7 +17,7 @@ leaves a declaration is the one that says "recorded, but not enough".
 so it kept its declaration for all later outages. Each node now asks its peers until the outage is over. A
 joining node accepted a declaration that no recovery reads, and now refuses it.
 
-**The declared node returned diverged, which is intended.** It had led etcd, so its log ended with entries that
+**The declared node returned diverged, which [stays open](bug-declared-leader-diverges.md).** It had led etcd, so its log ended with entries that
 no other node had. Those look the same as commits whose second holder has returned to a snapshot of its machine,
 and the node keeps them for the operator.
 

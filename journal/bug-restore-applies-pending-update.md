@@ -18,6 +18,7 @@ earlier set's array order. A set now records that it was postponed, and a site t
 the order of the next round. `test_site_that_joins_after_a_restore_has_the_order_of_the_postponed_set` failed before that.
 
 **Cost.** One field in each proxy set. If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
+`--publish-suspended` accepts that round with its images, as it does after a repeated update.
 Another pending update applies one round later. Over 100 updates of one round do not fit the transaction, and apply at once.
 
 **Tests.** The two tests with `pending_in_a_backup` in their names in `tests/admin/test_repeated_updates.py` failed before the fix.

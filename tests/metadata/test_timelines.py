@@ -12,6 +12,7 @@ from petrel.etcd.supervisor.timelines import (
     get_first_term,
     select_history,
 )
+from tests.expected_failures import expect_failure
 from tests.metadata.member_cluster import MemberCluster
 
 TERM_1, TERM_2 = get_first_term(1), get_first_term(2)
@@ -96,3 +97,9 @@ async def test_node_keeps_commits_that_the_cluster_lacks(tmp_path):
         cluster.erase_disk(0)
         cluster.start(0)
         await cluster.check_receipts()
+
+
+@expect_failure("an uncommitted entry of a lost node looks like a commit")
+def test_uncommitted_entries_of_a_declared_leader_are_no_divergence():
+    history = {1: Timeline("recovery", base_term=2, base_index=35, lost_nodes=(0,))}
+    assert find_divergence(0, LogEnd(2, 37, 35), {}, history, get_first_term(1)) is None

@@ -18,6 +18,7 @@ MIN_SEARCHED_IMAGE_COUNT = 100
 SEED_IMAGES_PER_CRITERION = 48
 CANDIDATE_COUNTS = (128, 48, 16, 16)
 """The best candidates that continue after each step."""
+IMPUTATION_BATCH_SIZE = 64
 UNWHITENED_SHARE = 0.7
 """Whitening cancels the honest sites' errors in the loadings, but also part of a group's shift."""
 ORDINARY_QUANTILE = 0.97
@@ -177,6 +178,17 @@ def _impute_abstentions(deviations: Floats, has_voted: Mask, group_size: int) ->
     abstentions there would widen the spread of the other sites, and hide the group's separation.
     An image with at most 2 * `group_size` votes is unchanged, because a group can be its majority.
     """
+    if has_voted.all():
+        return deviations
+    imputed = np.empty_like(deviations)
+    for start in range(0, len(deviations), IMPUTATION_BATCH_SIZE):
+        rows = slice(start, start + IMPUTATION_BATCH_SIZE)
+        imputed[rows] = _impute_batch(deviations[rows], has_voted[rows], group_size)
+    return imputed
+
+
+def _impute_batch(deviations: Floats, has_voted: Mask, group_size: int) -> Floats:
+    """Its temporary arrays take about eight times the memory of `deviations`."""
     vote_counts = has_voted.sum(axis=1, keepdims=True)
     ordered = np.sort(np.where(has_voted, deviations, np.nan), axis=1)
     indices = np.arange(ordered.shape[1]) + vote_counts // 2
