@@ -36,7 +36,7 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "run `petrel proxy-set accept`. Then publish a round on that set.",
     "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
     "abstentions": "Ask the sites to score what they omit, or enrol more sites that can. "
-    "Sites with an SDK before 0.4.0 should upgrade it, because its votes saturate.",
+    "Sites with the 0.2.0 or 0.3.0 SDK should upgrade it, because its votes saturate.",
     "screening": "`petrel site categories` names the sites that failed. If that lasts, ask them to "
     "check their model and their column for the finding; `petrel validate FILE` finds constant "
     "scores.",
