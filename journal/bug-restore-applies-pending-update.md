@@ -14,8 +14,9 @@ update. It no longer does while the rounds are paused, which is how the manual s
 The acknowledgement, which follows the repeated changes, still applies it.
 
 **Second fix.** A model that tested this change enrolled a site again that had joined after the update. It got the
-earlier set's array order. A set now records that it was postponed, and a site that joins in the round before gets
-the order of the next round. `test_site_that_joins_after_a_restore_has_the_order_of_the_postponed_set` failed before that.
+earlier set's array order. Giving it the postponed set's order failed: another model then enrolled a site that had
+joined before the update. Neither order is certain, so such a site gets no array until it accepts a set, as
+`test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array` shows.
 
 **Cost.** One field in each proxy set. If the pending update withdraws images and is to stay, the confirmation asks to abandon the empty round.
 `--publish-suspended` accepts that round with its images, as it does after a repeated update.

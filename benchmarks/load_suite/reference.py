@@ -161,15 +161,7 @@ class ReferenceFinding:
         has_voted = self.votes != NAN_CODE
         low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
         high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)
-        raw_counts = np.minimum(
-            (has_voted & (self.raw_votes <= codes + 23)).sum(axis=0),
-            (has_voted & (self.raw_votes >= codes - 23)).sum(axis=0),
-        )
-        if pass_index == 0:
-            multiplier = self.settings.noise_sigma_logits / (2 * self.settings.clip_radius_logits)
-            raw_counts += int(multiplier * 19 / 8)
-        counts = np.minimum(np.minimum(low_counts, high_counts), raw_counts)
-        surpluses: Integers = counts - self.fault_budget
+        surpluses: Integers = np.minimum(low_counts, high_counts) - self.fault_budget
         return surpluses * self._get_sensitivities(precision) + self.sample_noise(pass_index)
 
     def _compute_pulls(self, codes: Integers, radii: tuple[int, int]) -> Integers:

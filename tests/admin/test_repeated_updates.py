@@ -9,6 +9,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.lost_changes import describe_withdrawn_images
 from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_changes import CONFIRM, abandon_open_round
@@ -111,16 +112,6 @@ def test_update_that_is_pending_in_a_backup_still_withdraws_its_images(network):
     assert "withdrawn earlier" in update_proxy_set(network, OLD_IDS, exit_code=1)
 
 
-def test_site_that_joins_after_a_restore_has_the_order_of_the_postponed_set(network):
-    update_proxy_set(network, OLD_IDS[::-1])
-    create_backup(network)
-    restore_backup(network, should_resume=False)
-
-    network.operator.add_sites(["late"])
-
-    assert network.operator.list_sites()[-1].has_newest_proxy_set
-
-
 def test_pending_set_of_release_0_3_hides_no_withdrawal():
     """Set 1 replaces 10 of 100 images, set 2 undoes that, and set 3 repeats it."""
     transaction = Transaction(Snapshot())
@@ -133,3 +124,20 @@ def test_pending_set_of_release_0_3_hides_no_withdrawal():
     snapshot = Snapshot().apply_changes(KeyChange(*each, 1) for each in transaction.writes.items())
 
     assert describe_withdrawn_images(snapshot, round_)
+
+
+def test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array(network, tmp_path):
+    """Its array order may be that of either set."""
+    update_proxy_set(network, OLD_IDS[::-1])
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    run_operator_command(network, "site", "add", "late", "--output-directory", tmp_path)
+
+    arguments = [
+        "download",
+        "--output",
+        tmp_path / "labels.npy",
+        "--state-directory",
+        tmp_path / "new",
+    ]
+    assert "proxy-set accept" in run_command(tmp_path / "late.toml", *arguments, exit_code=1)

@@ -138,3 +138,14 @@ def test_corrected_reference_labels_report_an_inversion_once(network):
     set_inverted_reference_labels(network, image_count=160)
     network.publish_round()
     assert list_inversion_onsets(network) == []
+
+
+def test_inversion_is_not_dated_before_a_pruned_version_with_a_correct_score(network):
+    set_inverted_reference_labels(network)
+    for _ in range(3):
+        network.publish_round(change=lambda *upload: 0.45 + invert_last_finding(*upload) / 10)
+    network.publish_round(change=omit_second_finding)
+    assert list_inversion_onsets(network) == []
+    run_operator_command(network, "teacher", "prune", "--keep=1")
+    version = network.publish_round()
+    assert list_inversion_onsets(network) == [version]

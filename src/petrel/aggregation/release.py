@@ -129,18 +129,14 @@ class Tile:
     ) -> Pulls:
         """Where `is_tested`, replace the sum by `max_changes` * (support - fault budget)."""
         sums = pulls.sums.copy()
-        raw_offset = support.get_raw_retest_offset(self.inputs.settings) if is_retest else 0
         for index in np.flatnonzero(is_tested.any(axis=1)).tolist():
-            votes, voters = self.votes[:, index], self.statistics.voters[index].counted
-            radius = support.get_support_radius(self.statistics.findings[index], is_retest)
-            counts, raw_counts = (
-                support.count_support(votes, tables[:, index], voters, centers[index], distance)
-                for tables, distance in [
-                    (self.tables, radius),
-                    (self.raw_tables, support.RAW_RADIUS),
-                ]
+            counts = support.count_support(
+                self.votes[:, index],
+                self.tables[:, index],
+                self.statistics.voters[index].counted,
+                centers[index],
+                support.get_support_radius(self.statistics.findings[index], is_retest),
             )
-            counts = np.minimum(counts, raw_counts + raw_offset)
             surpluses = (counts - self.inputs.fault_budgets[index]) * pulls.max_changes[index]
             np.copyto(sums[index], surpluses, where=is_tested[index])
         return replace(pulls, sums=sums)

@@ -19,7 +19,6 @@ from petrel.aggregation.levels import Mask
 from petrel.aggregation.state import State, round_centers, select_previously_trusted_cells
 from petrel.aggregation.statistics import FindingParameters
 from petrel.aggregation.windows import get_bounds
-from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import SIGMA
 
@@ -27,8 +26,6 @@ RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
 MAX_RADIUS = 49
 """In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
-RAW_RADIUS = 23
-"""In codes. The uncalibrated votes must support a center too, however wide the window is."""
 FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
 """The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
 RETEST_THRESHOLD = SIGMA * 19 // 4
@@ -62,15 +59,6 @@ def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
         radius = max(width + RETEST_MARGIN, RADIUS_WIDTHS * width - WIDE_RETEST_DEFICIT)
         max_radius = min(max(radius, MOVING_RETEST_RADIUS), MAX_RADIUS)
     return min(RADIUS_WIDTHS * width, max_radius)
-
-
-def get_raw_retest_offset(settings: AggregationSettings) -> int:
-    """Return the votes that give the uncalibrated support of a retest about the first threshold.
-
-    With RETEST_THRESHOLD, scattered honest votes of a small roster would rarely pass.
-    """
-    multiplier = settings.noise_sigma_logits / (2 * settings.clip_radius_logits)
-    return int(multiplier * (RETEST_THRESHOLD - FIRST_TEST_THRESHOLD) / SIGMA)
 
 
 def count_support(

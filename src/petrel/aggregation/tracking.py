@@ -38,9 +38,6 @@ from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
 
-MAX_WIDTH_PER_VOTER, MIN_WIDTH_VOTER_COUNT = 0.4, 70
-"""In codes. A center's noise grows with the width per vote. Fewer voters count as the minimum,
-because a narrower window would follow a change too slowly."""
 WIDTHS_PER_DEVIATION = (1.6, 1.25)
 """With and without convergence. The first allows a gain of 1 within the limits on a step."""
 MIN_WIDTH = 3
@@ -75,10 +72,7 @@ def choose_window(
     """`deviation` is the typical distance of a vote from its center, in codes. The window grows on
     both sides to reach votes that have moved by `move` codes.
     """
-    max_width = min(
-        2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT,
-        MAX_WIDTH_PER_VOTER * max(voter_count, MIN_WIDTH_VOTER_COUNT),
-    )
+    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
     factor = interpolate_by_convergence(deviation, *WIDTHS_PER_DEVIATION)
     width = max(min(factor * deviation, max_width), MIN_WIDTH)
     lower_share = float(np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES))

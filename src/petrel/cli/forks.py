@@ -65,7 +65,7 @@ def acknowledge_fork(
     """Resume publication after the cluster has lost versions or keys.
 
     That happens when data directories are restored from copies. First repeat every revocation and
-    token rotation since the copy: the old tokens work again.
+    token rotation since the copy: the old tokens may work again.
     """
     if is_declared and is_dry_run:
         raise click.UsageError("--declare stops publication, so it cannot be a dry run")
@@ -189,7 +189,7 @@ def _describe_report(report: ForkReport) -> str:
         f"Versions {lost.first_version} to {lost.last_version} and rounds up to {lost.last_round} "
         f"are given up. The lost history adds {lost.rho:,.1f} to the privacy loss (rho).",
         f"Whatever it did after {start} may be undone:",
-        "  - Revoked and rotated tokens of sites and operators work again. Revoke or rotate them.",
+        "  - Revoked and rotated site and operator tokens may work again. Revoke or rotate them.",
         "    If one has uploaded to an unpublished round, run `petrel round abandon`.",
         "  - Enrolments, rosters, schedules, settings, the proxy set and exclusions are as before.",
         "  - Retractions are gone. To repeat one, pause the rounds, acknowledge, and then retract.",

@@ -58,10 +58,6 @@ def may_have_lost_acceptance(
 
 
 def create_initial_order(snapshot: Snapshot, first_round: int, now: datetime) -> SiteArrayOrder:
-    """A site that is enrolled again after a recovery usually joined after a postponed update."""
-    proxy_sets = snapshot.get_all(records.PROXY_SETS).values()
-    if any(each.is_postponed and each.first_round == first_round + 1 for each in proxy_sets):
-        first_round += 1
     number = find_round_set_number(snapshot, first_round)
     return SiteArrayOrder(number, is_accepted=False, timestamp=_get_timestamp(now))
 

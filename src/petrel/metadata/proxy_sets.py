@@ -136,7 +136,7 @@ def keep_updates_pending(transaction: Transaction, abandoned: Round, opened: Rou
     if not 0 < len(pending_sets) <= MAX_POSTPONED_SET_COUNT:
         return
     for each in pending_sets:
-        postponed = replace(each, first_round=opened.number + 1, is_postponed=True)
+        postponed = replace(each, first_round=opened.number + 1)
         transaction.put(records.PROXY_SETS, each.number, postponed)
     origin = transaction.get(records.LABEL_ORIGIN)
     if origin is not None and origin.round_number == abandoned.number:

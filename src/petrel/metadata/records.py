@@ -63,8 +63,6 @@ class ProxySet(Struct, frozen=True):
     image_keys_sha256: str | None = None
     withdraws_images: bool | None = None
     """Whether it lacks an image of the round before `first_round`. None before format 4."""
-    is_postponed: bool = False
-    """Whether a recovery has moved `first_round`. The lost history may have used the set."""
 
     @property
     def shape(self) -> tuple[int, int]:

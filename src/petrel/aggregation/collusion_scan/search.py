@@ -65,6 +65,7 @@ class GroupSearch:
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
         self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
+        del patterns, whitened  # The imputed copy would raise the peak memory.
         self._imputed_deviations = _impute_abstentions(
             self._deviations, votes.T != NAN_CODE, model.group_size
         )

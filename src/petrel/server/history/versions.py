@@ -113,7 +113,9 @@ class VersionRecorder:
                 for alert in (a for a in raised if (a.kind, a.finding) not in alerts):
                     dated = await self._date_alert(snapshot, alert, manifest, baseline, summaries)
                     if alert.kind == "falling_score":
-                        dated = await self._date_inversion(snapshot, dated, manifest, inversions)
+                        dated = await self._date_inversion(
+                            snapshot, dated, manifest, baseline, inversions
+                        )
                     new_alerts.append(dated)
                     alerts[alert.kind, alert.finding] = dated
         changes = {
@@ -174,6 +176,7 @@ class VersionRecorder:
         snapshot: Snapshot,
         alert: TeacherAlert,
         manifest: Manifest,
+        baseline: Baseline,
         inversions: dict[int, set[str]],
     ) -> TeacherAlert:
         """Move `alert` back until its retraction would restore no inverted labels.
@@ -203,8 +206,10 @@ class VersionRecorder:
                 alert = replace(alert, version=scored[index].version)
             else:
                 step //= 2
-        # A pruned version can be neither checked nor restored.
-        is_checked = index > 0 or len(scored) == len(covering)
+        # A pruned version can be neither scored nor restored.
+        best_version = baseline.best_versions.get(alert.finding, alert.version)
+        has_better_score = any(each.version == best_version < alert.version for each in earlier)
+        is_checked = index > 0 or has_better_score or len(scored) == len(covering)
         can_restore = not earlier or (is_checked and kept and kept[0].version < alert.version)
         return alert if can_restore else replace(alert, version=earlier[0].version)
 
