@@ -27,6 +27,9 @@ highest term, so it outranked the intact log in every later recovery.
 
 **Cost.** Each recovery that needs a vote without a log is followed by a second one.
 
+**Open.** The copy's duration varies widely. The case without a leader fault took 73 to 151 s in eight runs at 54fc486, and
+77 to 188 s in eight at 28123f5, of which one exceeded the test's timeout. There was no time to find the cause.
+
 **Test.** `faults/test_blank_founder.py`, with a slow link, a killed leader and a paused one. All three
 fail on 900b096.
 The finder's script passes.

@@ -8,6 +8,6 @@
 
 **Fix.** Only images with more votes than twice the fault budget are imputed. The others have no trusted label.
 
-**Cost.** None.
+**Cost.** None. The imputation itself had raised the peak memory with 6,000 sites from 929 to over 1,120 MiB, which failed `tests/faults/test_memory_limits.py`. In batches, it was 982 MiB.
 
 **Test.** `test_colluders_who_outnumber_the_other_voters_of_an_image_get_none_of_them_limited` in `tests/aggregation/test_added_images.py`.

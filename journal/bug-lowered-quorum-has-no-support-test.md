@@ -24,7 +24,7 @@ Each row is one run with 4,000 attacked cells. The rate is now that of the defau
 
 ## What stays open
 
-Among 12 sites with `min_contributors` of 5 and the default noise, the budget is 2, and 32% of the attacked cells at their quorum are trusted far from the honest votes. A prototype that always applies the test lowered that to 0.3%. But it also kept 47% of the unanimous cells provisional in version 1, and would change every small network that has kept the default noise. It has not been adopted. `cluster init --sites` lowers the noise, and keeps the test. `test_12_sites_with_the_default_noise_keep_99_percent_of_attacked_labels_near` is an expected failure.
+Among 12 sites with `min_contributors` of 5 and the default noise, the budget is 2, and 32% of the attacked cells at their quorum are trusted far from the honest votes. A prototype that always applies the test lowered that to 0.3%. But it also kept 47% of the unanimous cells provisional in version 1, and would change every small network that has kept the default noise. Without any attack, 4, 6 and 8 sites kept only 4%, 11% and 17% of their trusted labels with it, and 10%, 3% and 2% of those were still wrong, against 27%, 14% and 8%. So it would nearly empty such teachers without making them right, and has not been adopted. `cluster init --sites` lowers the noise, and keeps the test. `test_12_sites_with_the_default_noise_keep_99_percent_of_attacked_labels_near` is an expected failure.
 
 ## Test
 

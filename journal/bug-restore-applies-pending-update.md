@@ -11,7 +11,8 @@ restore, undoing it again was refused, because 1,500 images "were withdrawn earl
 
 **The same mistake elsewhere.** The evidence of a rollback renumbers an empty round, which also applied a pending
 update. It no longer does while the rounds are paused, which is how the manual says to keep an update undoable.
-The acknowledgement, which follows the repeated changes, still applies it.
+The acknowledgement did the same, and now asks for a confirmation instead.
+`test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement` failed before that.
 
 **Second fix.** A model that tested this change enrolled a site again that had joined after the update. It got the
 earlier set's array order. Giving it the postponed set's order failed: another model then enrolled a site that had

@@ -38,6 +38,17 @@ Before the guard, that gap was 0.10. It had risen for two reasons, and disabling
 
 Of 900 random histories, a third of them with the new shape, 9 exceed the property test's limit. On the first 450, it is 4 now, 12 before this fix, 1 before the guard, and 131 on release 0.3.0. These histories also served to choose the fix. Most of the failing cells that we examined have few honest votes or were provisional before, in a window of 1.4 to 4 logits. The guard's force is the margin of its rank over the faulty votes, which is then below the noise.
 
+Two further attempts were undone. One limited the window to 0.4 codes per voter, or to 28 codes if that is more. The other also required support from the uncalibrated votes within a fixed radius.
+
+| Histories over the limit | Of 603 used for tuning | Of 900 others | Of 900 more |
+|---|---|---|---|
+| The rule | 8 | 4 | |
+| The narrower window | 3 | 3 | |
+| 28 codes for all findings, and a raw radius of 18 codes | 1 | 1 | |
+| The narrower window, a raw radius of 23 codes, and a lower threshold in retests | | | 1 |
+
+None removed the failures, and the last [left up to 24% of an honest roster's positives without a label](bug-guard-lowers-precision.md). A model that tested it also found that sites which round to two decimals lost 46% of their first labels, and that a large change took 8 rounds instead of 5. The narrower window alone gave 17 wrong labels instead of 5 in one case, because a retest no longer noticed moving labels. With a radius of 18 codes, a scattered roster of 30 kept 37% of its labels.
+
 ## Cost
 
 Where 30 or 40 sites are really 3 or 4 logits low and votes scatter by 1.3 logits, colluders flip up to 2% of the positives instead of none. The statistics have four more bytes per site and finding.

@@ -6,7 +6,7 @@
 
 **Cause.** The search took a version without a score for a correct one, but a withheld cell keeps its state.
 
-**Fix.** The search skips versions that have no trusted label for the finding. If it ends at pruned labels, the alert names the first version; a model that tested the first fix found that case.
+**Fix.** The search skips versions that have no trusted label for the finding. If it ends at pruned labels, the alert names the first version; a model that tested the first fix found that case. A better recorded score prevents that, as another such model required.
 
 **Cost.** None.
 

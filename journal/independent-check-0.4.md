@@ -9,8 +9,14 @@ checkers of their own. All verdicts here are model-labelled.
 |---|---|---|---|---|---|
 | cf3ad72 | 6 | 58,234 | 8,318 | 240 (194) | 93 |
 | 6654ff5 | 11, on 1 to 8 nodes | 85,461 | 7,866 | 423 (396) | 153 |
+| 54fc486 | 7, on 3 or 5 nodes | 55,461 | 4,820 | 399 (399) | 153 |
+| 28123f5 | 3, on 3 or 4 nodes | 23,498 | 2,247 | 150 (150) | 51 |
 
-No run lost a receipt. The rest of this section describes the runs at 6654ff5.
+One run at 28123f5 had 44 sites and the default rule with smaller shards. The promises on receipts, versions,
+replays and progress held. A node with I/O errors logged two tracebacks from deleting temporary files.
+Accuracy, privacy, deadlines, upgrades and forks were not checked. A fix of `acknowledge-fork` followed it.
+
+No run lost a receipt, except those that a restore discards. The rest of this section describes the runs at 6654ff5.
 
 Three runs (108 versions) had 44 sites and the default rule with smaller shards. Eight had 10 sites, with
 less noise and a lower `min_contributors`. Two used `replicated`. The faults were 24 full disks, 22 slow
@@ -43,3 +49,7 @@ versions equalled an `Aggregator` replay, in which it measured the following.
   stream was used twice.
 
 It did not test reference labels, key rotations, forks, or the leak of a departure.
+
+Another model checked the derivation against the rule at 5c1ef5a, with converted votes, and found no error.
+In 99 neighbouring histories with 1,584 rounds, the largest change was 1.000 times the sensitivity, and the
+states were equal. Since then, only the scan's use of memory has changed.

@@ -141,3 +141,23 @@ def test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array(net
         tmp_path / "new",
     ]
     assert "proxy-set accept" in run_command(tmp_path / "late.toml", *arguments, exit_code=1)
+
+
+def test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement(network):
+    run_operator_command(network, "round", "pause")
+    update_proxy_set(network, OLD_IDS[100:])
+    copy_disks(network.cluster)
+    update_proxy_set(network, OLD_IDS)
+    run_operator_command(network, "round", "resume")
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+    roll_back_disks(network.cluster)
+    with pytest.raises(ProblemError, match="history_forked"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+    run_operator_command(network, "teacher", "acknowledge-fork")
+
+    update_proxy_set(network, OLD_IDS)
+
+    run_operator_command(network, *CONFIRM)
+    network.publish_round()
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS)

@@ -9,6 +9,7 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 
@@ -140,12 +141,20 @@ def test_corrected_reference_labels_report_an_inversion_once(network):
     assert list_inversion_onsets(network) == []
 
 
-def test_inversion_is_not_dated_before_a_pruned_version_with_a_correct_score(network):
+@pytest.mark.parametrize(
+    "is_accepted",
+    [False, pytest.param(True, marks=expect_failure("an acceptance resets the best score"))],
+)
+def test_inversion_is_not_dated_before_a_pruned_version_with_a_correct_score(network, is_accepted):
     set_inverted_reference_labels(network)
     for _ in range(3):
-        network.publish_round(change=lambda *upload: 0.45 + invert_last_finding(*upload) / 10)
+        network.publish_round(
+            change=lambda *upload: invert_last_finding(*upload) / [1, 10] + [0, 0.45]
+        )
     network.publish_round(change=omit_second_finding)
     assert list_inversion_onsets(network) == []
+    if is_accepted:
+        network.operator.accept_teacher(4)
     run_operator_command(network, "teacher", "prune", "--keep=1")
     version = network.publish_round()
     assert list_inversion_onsets(network) == [version]

@@ -15,7 +15,11 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.lost_changes import describe_lost_proxy_set, describe_outdated_round
+from petrel.metadata.lost_changes import (
+    describe_lost_proxy_set,
+    describe_outdated_round,
+    describe_withdrawn_images,
+)
 from petrel.metadata.lost_privacy import cover_earlier_rollback, revise_rho
 from petrel.metadata.lost_retractions import record_lost_retraction
 from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
@@ -288,20 +292,23 @@ def acknowledge_fork(
     if fork.lost_key:
         _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
     transaction.require_no_puts(records.ROUNDS)
-    kept_rounds = []
+    kept_rounds, withdrawal = [], None
     for round_ in list_rounds(snapshot):
         # A round with receipts keeps its number, because they must count, unless its keys may
         # have leaked.
         has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
         if not round_.is_finished and (fork.lost_key or not has_receipts):
-            _abandon_round(transaction, round_, lost.last_round + 1, rule, now)
+            opened = _abandon_round(transaction, round_, lost.last_round + 1, rule, now)
+            if opened and transaction.get(records.PAUSE):
+                keep_updates_pending(transaction, round_, opened)
+                withdrawal = describe_withdrawn_images(snapshot, round_)
         else:
             kept_rounds.append(round_)
     # A retraction can be repeated only after the acknowledgement.
     record_lost_retraction(
         transaction, replace(fork, is_confirmed=True, detected_at=now), lost, archived_retractions
     )
-    cause = describe_lost_proxy_set(snapshot, fork.manifest)
+    cause = describe_lost_proxy_set(snapshot, fork.manifest) or withdrawal
     if cause := cause or describe_outdated_round(snapshot, kept_rounds):
         transaction.put(records.PAUSE, "", Pause(actor, now, cause, needs_confirmation=True))
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
