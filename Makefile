@@ -3,9 +3,11 @@ BIN := .venv/bin
 INSTALLED := .venv/installed
 # The extra process uses the time in which tests wait for their clusters.
 PYTEST := $(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
+LONGEST_FIRST := -p tests.longest_first
 # `make test` must take under 10 minutes on 2 cores, so it omits these and the tests marked `slow`.
 SLOW_TESTS := \
 	tests/admin/test_backup.py \
+	tests/admin/test_object_storage.py \
 	tests/admin/test_containers.py \
 	tests/admin/test_damaged_backups.py \
 	tests/admin/test_high_water_marks.py \
@@ -39,7 +41,7 @@ SLOW_TESTS := \
 	tests/test_tutorial.py \
 	tests/upgrade
 
-.PHONY: install demo demo-on-conda-forge test test-slow test-slow-files test-marked-slow faults lint clean
+.PHONY: install demo demo-on-conda-forge test test-slow test-slow-files test-marked-slow faults test-all lint clean
 
 install: $(INSTALLED)
 
@@ -52,7 +54,7 @@ demo: install
 	$(BIN)/petrel demo
 
 demo-on-conda-forge: install
-	$(BIN)/python .ci/install_conda_forge_python.py .venv/conda-forge
+	$(BIN)/python .ci/install_conda_forge_package.py python .venv/conda-forge
 	$(BIN)/uv pip install --quiet --python .venv/conda-forge/bin/python --reinstall-package petrel-distill .
 	cd .venv/conda-forge && bin/petrel demo
 
@@ -70,7 +72,11 @@ test-marked-slow: install
 
 # Each test runs a cluster, which needs about two cores.
 faults: install
-	$(BIN)/pytest tests/faults --numprocesses $$((($$(nproc) + 1) / 2)) --maxschedchunk 1
+	$(BIN)/pytest tests/faults --numprocesses $$((($$(nproc) + 1) / 2)) $(LONGEST_FIRST)
+
+# The three suites in one pool of processes. With more, the longest tests near their timeouts.
+test-all: install
+	$(BIN)/pytest --numprocesses $$((($$(nproc) + 1) / 2)) $(LONGEST_FIRST)
 
 lint: install
 	$(BIN)/ruff check .

@@ -28,7 +28,7 @@ import numpy as np
 from load_suite.resources import list_node_processes, measure_worker_memory
 from round import POSITIVE, SECONDS, PinnedCluster, parse_cores
 
-from petrel.client.upload_transfer import INITIAL_CHUNK_BYTES
+from petrel.client.uploads.transfer import INITIAL_CHUNK_BYTES
 from petrel.protocol.upload_body import VOTES_MEDIA_TYPE, build_votes_body
 
 SHAPE = (1_000_000, 20)

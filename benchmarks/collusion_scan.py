@@ -17,7 +17,12 @@ from threadpoolctl import threadpool_limits
 from petrel import aggregation
 from petrel.aggregation import group_limits, keys
 from petrel.aggregation.collusion_scan import FindingScan, merge_selections, plan_scans
-from petrel.aggregation.collusion_scan.selection import add_selection
+from petrel.aggregation.collusion_scan.selection import (
+    Selection,
+    add_selection,
+    find_kept_images,
+    score_images,
+)
 from petrel.aggregation.statistics import SITE_DTYPE, Group, SiteStatistics
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import EIGHT_BIT_FORMAT, FOUR_BIT_FORMAT, VoteFormat
@@ -51,7 +56,7 @@ def derive_common_noise_key(secret: bytes, inputs: aggregation.RoundInputs, *_) 
 
 
 def measure_limits(divisors: tuple[int, ...], case: tuple[Scenario, bool]) -> dict:
-    """Compare runs with equal noise. A divisor of 1 puts the limit above every pull."""
+    """Compare runs with equal noise. A divisor of 1 puts the limit above every residual sum."""
     trial = Trial(case[0])
     votes = add_specialists(trial.votes) if case[1] else trial.votes
     sizes, aurocs = (len(votes), *votes.shape[:0:-1]), {}
@@ -70,7 +75,7 @@ def measure_limits(divisors: tuple[int, ...], case: tuple[Scenario, bool]) -> di
         "population": case[0].name,
         "has_specialists": case[1],
         "auroc_costs": {divisor: round(aurocs[1] - aurocs[divisor], 4) for divisor in divisors},
-        "family_sites": (groups == Group.FAMILY).sum(axis=0).tolist(),
+        "correlated_group_sites": (groups == Group.CORRELATED).sum(axis=0).tolist(),
         "scan_sites": (groups == Group.CONCENTRATED).sum(axis=0).tolist(),
     }
 
@@ -179,6 +184,54 @@ def sensitivity(name: str, shifts: tuple[float, ...], trial_count: int, seed: in
             differences.append(len(find_limited_sites(changed) ^ expected))
         counts = {"limited_sites": len(expected), "changes": int(np.count_nonzero(differences))}
         counts |= {"most_changed_sites": max(differences), "trials": trial_count}
+        print(json.dumps({"shift_logits": shift, **counts}), flush=True)
+
+
+@main.command()
+@click.option("--sites", "site_count", default=6000)
+@click.option("--images", "image_count", default=1_000_000)
+@click.option("--shift", "shifts", default=[0.0, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0], multiple=True)
+@click.option("--colluder-share", "shares", default=[0.15, 0.05], multiple=True)
+@click.option("--seed", default=0)
+def detection(
+    site_count: int, image_count: int, shifts: list[float], shares: list[float], seed: int
+) -> None:
+    """Count the sites that are limited after colluders add `--shift` logits on 60 images.
+
+    A site's error has an independent part of about 1 logit, and a part from 100 shared factors.
+    Sites outside the panel get votes only on the selected images, which are all that a scan reads.
+    """
+    generator = np.random.default_rng(seed)
+    loadings = generator.standard_normal((site_count, 100), np.float32)
+    loadings *= 0.3 / np.sqrt(np.arange(1, 101))
+    deviations = generator.uniform(0.7, 1.3, (site_count, 1))
+    factors = generator.standard_normal((image_count, 100), np.float32)
+    signals = generator.normal(-3, 1.5, image_count)
+
+    def generate_votes(rows: np.ndarray | slice, images: np.ndarray) -> np.ndarray:
+        logits = loadings[rows] @ factors[images].T
+        logits += deviations[rows] * generator.standard_normal(logits.shape, np.float32)
+        return encode_logits(logits + signals[images])
+
+    scan = create_scan(generator.bytes(32), site_count, EIGHT_BIT_FORMAT, image_count)
+    images = np.arange(image_count)
+    sample = generate_votes(slice(None), images[-SETTINGS.sample_image_count :])
+    model = scan.fit_panel_model(sample)
+    panel_votes = np.hstack([generate_votes(model.rows, x) for x in np.array_split(images, 500)])
+    scores, _ = score_images(model, panel_votes)
+    for share, shift in product(shares, shifts):
+        bad_count = round(share * site_count)
+        targets = generate_votes(slice(None), images[:TARGET_COUNT])
+        targets[:bad_count] = encode_logits(LOGITS[targets[:bad_count]] + shift)
+        scores[:, :TARGET_COUNT], _ = score_images(model, targets[model.rows])
+        kept = find_kept_images(images, scores, site_count)
+        votes, kept_targets = generate_votes(slice(None), kept), kept[kept < TARGET_COUNT]
+        votes[model.rows] = panel_votes[:, kept]
+        votes[:, : len(kept_targets)] = targets[:, kept_targets]
+        groups = scan.search_groups(sample, Selection(kept, scores[:, kept], votes.T))
+        is_bad = [index < bad_count for group in groups for index in group.site_indices]
+        counts = {"colluders": bad_count, "selected_targets": len(kept_targets)}
+        counts |= {"limited_colluders": sum(is_bad), "limited_others": is_bad.count(False)}
         print(json.dumps({"shift_logits": shift, **counts}), flush=True)
 
 

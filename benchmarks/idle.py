@@ -16,9 +16,12 @@ import click
 import psutil
 
 from petrel.protocol.credentials import write_credentials
+from petrel.protocol.settings import Settings
+from petrel.provisioning.proxy_sets import create_synthetic_proxy_set
+from petrel.provisioning.tasks import add_task
 from petrel.simulation.local_cluster import LocalCluster
 
-SETTLING_SECONDS = 5
+SETTLING_SECONDS = 15
 SITE_PROCESS_COUNT = 4
 # It uses only the public SDK, so that any release can run it. The starts fill one poll's length.
 WAITING_SITES_SCRIPT = """
@@ -58,6 +61,7 @@ def start_waiting_sites(paths: list[Path], python: str, cleanup: ExitStack) -> N
 @click.command(help=__doc__)
 @click.option("--nodes", "node_count", default=9, show_default=True)
 @click.option("--sites", "site_count", default=600, show_default=True)
+@click.option("--tasks", "task_count", default=1, show_default=True, help="All have every site.")
 @click.option("--seconds", "duration_seconds", default=60.0, show_default=True)
 @click.option("--python", default=sys.executable, help="The interpreter that runs the nodes.")
 @click.option("--waiting", "is_waiting", is_flag=True, help="All sites wait for a teacher.")
@@ -65,6 +69,7 @@ def start_waiting_sites(paths: list[Path], python: str, cleanup: ExitStack) -> N
 def main(
     node_count: int,
     site_count: int,
+    task_count: int,
     duration_seconds: float,
     python: str,
     is_waiting: bool,
@@ -79,6 +84,12 @@ def main(
         paths = [Path(directory, f"{name}.toml") for name in names]
         for path, credentials in zip(paths, cluster.add_sites(names), strict=True):
             write_credentials(path, credentials)
+        for index in range(1, task_count):
+            add_task(
+                cluster.operator, f"task-{index}", create_synthetic_proxy_set(1000, 4), Settings()
+            )
+            with cluster.operator.connect_to_task(f"task-{index}") as operator:
+                operator.enrol_existing_sites(names)
         if is_waiting:
             start_waiting_sites(paths, site_python, cleanup)
         time.sleep(SETTLING_SECONDS)

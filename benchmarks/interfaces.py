@@ -315,7 +315,7 @@ class Session:
 
             for node_index in (0, 1):
                 cluster.start_node(node_index)
-            wait_for_readiness(cluster, 0, expected_detail="declare-lost")
+            wait_for_readiness(cluster, 0, expected_detail="[2] do not answer and may")
             with self.time_block("`petrel node declare-lost`, until ready"):
                 self.time_command("node declare-lost", f"{directory.name}/node-0 2")
                 cluster.wait_until_ready([0, 1])

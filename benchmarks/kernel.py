@@ -53,7 +53,7 @@ class Shard:
         self.inputs = aggregation.RoundInputs(
             1, settings, list(range(site_count)), rosters, budgets, ~rosters
         )
-        self.empty_state = self.state = np.zeros((IMAGE_COUNT, FINDING_COUNT), np.uint16)
+        self.empty_state = self.state = np.zeros((IMAGE_COUNT, FINDING_COUNT), np.uint32)
         self.statistics = self.analyze_sample()
         self.tables = self.statistics.build_tables(levels)
         self.state = self.combine(self.empty_state)

@@ -24,7 +24,7 @@ import click
 import numpy as np
 import uvloop
 from load_suite.resources import WORKER_NAME_PREFIX, list_node_processes, measure_worker_memory
-from load_suite.site_client import SiteClient
+from overload_client import SiteClient
 from overload_traffic import TrafficPlan, send_traffic
 from round import POSITIVE, SECONDS, PinnedCluster, parse_cores
 

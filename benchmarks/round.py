@@ -14,8 +14,15 @@ from pathlib import Path
 
 import click
 import msgspec
+from load_suite.bodies import Population
 from load_suite.resources import MetricsMonitor, ProcessMonitor
-from load_suite.summary import format_table, parse_records, summarize_records
+from load_suite.summary import (
+    ControlReport,
+    WorkerReport,
+    format_table,
+    parse_records,
+    summarize_records,
+)
 from load_suite.traffic import Traffic
 from load_suite.worker import RoundHooks, Worker, Workload
 
@@ -29,16 +36,57 @@ FRACTION = click.FloatRange(0, 0.5)
 SECONDS = click.FloatRange(0)
 TEACHER_FILES = {"patch": "patch", "codes": "codes", "plain": "labels.npy"}
 
+CHECKOUT = Path(__file__).resolve().parents[1]
+SDK_DEFAULTS = {"uploads": ["sdk"], "downloads": ["patch"]}
+REALISTIC_DEFAULTS = SDK_DEFAULTS | {"distilling": True, "spread_seconds": 200}
+NATIONAL_DEFAULTS = SDK_DEFAULTS | {
+    "sites": 6000,
+    "findings": 45,
+    "rosters": True,
+    "distilling": True,
+    "site_links": True,
+    "busy_fraction": 0.02,
+    "close_by": "deadline",
+}
+
+
+def create_preset_option(name: str, defaults: dict, description: str):
+    """Return a flag that changes the defaults of other options."""
+
+    def apply_defaults(context: click.Context, parameter: click.Parameter, is_set: bool) -> None:
+        if is_set:
+            context.default_map = {**(context.default_map or {}), **defaults}
+
+    return click.option(
+        name,
+        is_flag=True,
+        is_eager=True,
+        expose_value=False,
+        callback=apply_defaults,
+        help=description,
+    )
+
+
 WORKLOAD_OPTIONS = [
+    create_preset_option("--sdk", SDK_DEFAULTS, "--body sdk --download patch."),
+    create_preset_option(
+        "--realistic", REALISTIC_DEFAULTS, "--sdk --distilling --spread-seconds 200."
+    ),
+    create_preset_option(
+        "--national",
+        NATIONAL_DEFAULTS,
+        "--sdk --sites 6000 --findings 45 --rosters --distilling --site-links --busy-fraction 0.02 "
+        "--close-by deadline. Other options override these.",
+    ),
     click.option("--sites", default=600, type=POSITIVE),
     click.option("--rounds", default=3, type=POSITIVE),
     click.option(
         "--body",
-        "bodies",
+        "uploads",
         multiple=True,
         default=["float16"],
-        type=click.Choice(["float16", "codes", "votes"]),
-        help="The upload format. Repeat the option to alternate between rounds.",
+        type=click.Choice(["sdk", "float16", "votes"]),
+        help="The SDK's resumable upload, or one PUT. Repeat it to alternate between rounds.",
     ),
     click.option(
         "--download",
@@ -48,14 +96,20 @@ WORKLOAD_OPTIONS = [
         type=click.Choice(list(TEACHER_FILES)),
         help="The teacher file, repeatable likewise. Version 1 has no patch and uses codes.",
     ),
-    click.option("--sdk", is_flag=True, help="Sites run the SDK; replaces --body and --download."),
-    click.option("--distilling", is_flag=True, help="Predictions change as distilling sites' do."),
-    click.option("--round-trip-ms", default=0.0, type=SECONDS, help="Emulated; needs --sdk."),
-    click.option("--limit-downlinks", is_flag=True, help="From 4 Mbit/s to 1 Gbit/s; needs --sdk."),
     click.option(
-        "--realistic",
-        is_flag=True,
-        help="--sdk --distilling --spread-seconds 200, and with `local` --round-trip-ms 60.",
+        "--rosters/--no-rosters",
+        help="All sites score 14 of 45 findings, and 90% down to 10% of them each other one.",
+    ),
+    click.option("--distilling", is_flag=True, help="Predictions change as distilling sites' do."),
+    click.option(
+        "--site-links/--no-site-links",
+        help="10, 25, 100 and 1,000 Mbit/s for 10%, 20%, 55% and 15% of the sites.",
+    ),
+    click.option("--round-trip-ms", default=0.0, type=SECONDS, help="Emulated at the sites."),
+    click.option(
+        "--close-by",
+        type=click.Choice(["receipts", "command", "deadline"]),
+        help="What closes a round.  [default: the first that the other options allow]",
     ),
     click.option("--spread-seconds", default=0.0, type=SECONDS, help="Spread the arrivals."),
     click.option("--burst-rounds", default=0, help="Spread no arrivals up to this round."),
@@ -65,10 +119,22 @@ WORKLOAD_OPTIONS = [
         type=SECONDS,
         help="End all uploads in this period, 5 s before the deadline, which closes the round.",
     ),
-    click.option("--limit-uplinks", is_flag=True, help="Uplinks from 4 Mbit/s to 1 Gbit/s."),
     click.option("--stalled-fraction", default=0.0, type=FRACTION, help="Sites that stop halfway."),
-    click.option("--busy-fraction", default=0.0, type=FRACTION, help="Sites with 11x the traffic."),
+    click.option(
+        "--busy-fraction", default=0.0, type=FRACTION, help="Sites with 10x the requests."
+    ),
     click.option("--processes", default=min(4, os.cpu_count()), type=POSITIVE, help="For sites."),
+    click.option(
+        "--pause-seconds",
+        default=25.0,
+        type=SECONDS,
+        help="From a publication to the next uploads. It should cover the collusion scan.",
+    ),
+    click.option(
+        "--node-checkout",
+        type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+        help="Another commit that the nodes run, after its `make install`.",
+    ),
     click.option("--timeout-seconds", default=1800.0, type=SECONDS, help="Per round."),
     click.option("--json", "as_json", is_flag=True, help="Print records for `summarize`."),
 ]
@@ -80,24 +146,36 @@ def add_workload_options(command):
     return command
 
 
-def build_workload(options: dict, **timing) -> Workload:
-    if options["realistic"]:
-        spread_seconds = options["spread_seconds"] or 200
-        options = options | {"sdk": True, "distilling": True, "spread_seconds": spread_seconds}
-    if options["sdk"]:
-        options = options | {"bodies": ["sdk"], "downloads": ["sdk"]}
-    elif options["round_trip_ms"] or options["limit_downlinks"]:
-        raise click.UsageError("--round-trip-ms and --limit-downlinks need --sdk")
-    traffic = Traffic(**{name: options[name] for name in Traffic.__dataclass_fields__})
+def select_close(options: dict, needs_open_round: bool) -> str:
+    """`needs_open_round`: the round must stay open after the last receipt."""
+    choices = ["receipts", "command", "deadline"]
+    if options["rush_seconds"]:
+        choices = ["deadline"]
+    elif needs_open_round or options["stalled_fraction"]:
+        choices = ["command", "deadline"]
+    if options["close_by"] not in (None, *choices):
+        raise click.UsageError(f"the other options need --close-by {' or '.join(choices)}")
+    return options["close_by"] or choices[0]
+
+
+def build_workload(options: dict, shape: tuple[int, int], close_by: str, **timing) -> Workload:
+    if options["rosters"] and "float16" in options["uploads"]:
+        raise click.UsageError("--rosters needs --body sdk or --body votes")
     return Workload(
-        options["sites"],
+        Population(options["sites"], *shape, options["distilling"], options["rosters"]),
+        Traffic(**{name: options[name] for name in Traffic.__dataclass_fields__}),
         options["rounds"],
-        list(options["bodies"]),
-        [TEACHER_FILES.get(name, name) for name in options["downloads"]],
-        traffic,
-        timeout_seconds=options["timeout_seconds"],
+        list(options["uploads"]),
+        [TEACHER_FILES[name] for name in options["downloads"]],
+        close_by,
+        options["pause_seconds"],
+        options["timeout_seconds"],
         **timing,
     )
+
+
+def get_node_python(node_checkout: Path | None) -> str:
+    return str(node_checkout / ".venv" / "bin" / "python") if node_checkout else sys.executable
 
 
 def parse_cores(context, parameter, text: str | None) -> set[int] | None:
@@ -135,17 +213,19 @@ class PinnedCluster(LocalCluster):
 
 @dataclass(frozen=True)
 class TeacherCheck:
-    python: str
+    node_checkout: Path | None
     credentials_path: Path
     node_directory: Path
     directory: Path
 
     def run_subprocess(self) -> list[str]:
         paths = [self.credentials_path, self.node_directory, self.directory]
-        command = [self.python, "-m", "load_suite.check", *map(Path.absolute, paths)]
-        result = subprocess.run(
-            command, stdout=subprocess.PIPE, text=True, cwd=Path(__file__).parent
-        )
+        script = CHECKOUT / "benchmarks" / "load_suite" / "check_rounds.py"
+        command = [get_node_python(self.node_checkout), script, *map(Path.absolute, paths)]
+        variables = os.environ | {
+            "PYTHONPATH": str((self.node_checkout or CHECKOUT) / "benchmarks")
+        }
+        result = subprocess.run(command, stdout=subprocess.PIPE, text=True, env=variables)
         if result.returncode:
             raise PetrelError("the teacher check failed")
         return result.stdout.splitlines()
@@ -161,6 +241,8 @@ def print_results(reports, check: TeacherCheck | None, as_json: bool) -> None:
 
     for report in reports:
         add_line(msgspec.json.encode(report).decode())
+        if not isinstance(report, WorkerReport):
+            continue
         burst_seconds = report.last_receipt_at - report.started_at
         wait_seconds = max(report.downloaded_ms) / 1000 + report.verify_seconds
         click.echo(
@@ -190,7 +272,6 @@ def main():
     "--node-cores", callback=parse_cores, help="Such as 0-5. Each node gets an equal part."
 )
 @click.option("--load-cores", callback=parse_cores, help="Pin the sites.")
-@click.option("--node-python", default=sys.executable, help="The installation that nodes run.")
 @click.option(
     "--kill-at",
     type=click.Choice(["close", "burst"]),
@@ -205,7 +286,6 @@ def run_local(
     directory,
     node_cores,
     load_cores,
-    node_python,
     kill_at,
     kill_node,
     **options,
@@ -213,10 +293,12 @@ def run_local(
     """Start a cluster on this machine, and run rounds against it."""
     if kill_at and not kill_node < nodes >= 3:
         raise click.UsageError("--kill-at needs at least 3 nodes, and --kill-node among them")
-    if options["realistic"]:
-        options["round_trip_ms"] = options["round_trip_ms"] or 60
+    workload = build_workload(
+        options, (images, findings), select_close(options, kill_at == "close")
+    )
+    node_python = get_node_python(options["node_checkout"])
     settings = {"round.period_seconds": 0}
-    if not options["rush_seconds"]:
+    if workload.close_by != "deadline":
         settings["round.window_seconds"] = 86400
     settings |= dict(override.partition("=")[::2] for override in overrides)
     with tempfile.TemporaryDirectory(prefix="petrel-benchmark-", dir=directory) as path:
@@ -224,7 +306,7 @@ def run_local(
             Path(path, "cluster"), nodes, images, findings, settings, python=node_python
         )
         check = TeacherCheck(
-            node_python,
+            options["node_checkout"],
             cluster.admin_credentials_path,
             cluster.get_node_directory(0),
             Path(path, "check"),
@@ -237,10 +319,11 @@ def run_local(
         def run_rounds(worker: Worker):
             for report in worker.run_rounds(hooks):
                 yield report
-                if kill_at:
+                if kill_at and isinstance(report, ControlReport):
                     with set_affinity(all_cores):
                         cluster.start_node(kill_node)
                     cluster.wait_until_ready()
+            os.sched_setaffinity(0, all_cores)  # For the check.
 
         with (
             cluster,
@@ -251,7 +334,7 @@ def run_local(
         ):
             worker = Worker(
                 operator,
-                build_workload(options),
+                workload,
                 0,
                 options["processes"],
                 ProcessMonitor(cluster),
@@ -274,21 +357,19 @@ def run_local(
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="Supplies the cluster secret for the check.  [default: node-0 beside the credentials]",
 )
-@click.option("--node-python", default=sys.executable, help="The installation that nodes run.")
 @click.option("--worker-index", default=0, type=click.IntRange(0), help="This load machine.")
 @click.option("--worker-count", default=1, type=POSITIVE, help="More than 1 implies --json.")
 @click.option("--start-at", type=float, help="Unix time of the first burst.")
-@click.option("--pause-seconds", default=25.0, type=SECONDS, help="From publication to next burst.")
 @click.option("--period-seconds", type=SECONDS, help="From burst to burst, instead of a pause.")
-@click.option("--close-after-seconds", type=SECONDS, help="From each burst's start to the close.")
+@click.option(
+    "--close-after-seconds", default=0.0, type=SECONDS, help="From each burst's start to the close."
+)
 def run_remote(
     credentials_path,
     node_directory,
-    node_python,
     worker_index,
     worker_count,
     start_at,
-    pause_seconds,
     period_seconds,
     close_after_seconds,
     **options,
@@ -298,17 +379,19 @@ def run_remote(
         raise click.UsageError("expected --worker-index < --worker-count <= --sites")
     if worker_count > 1 and start_at is None:
         raise click.UsageError("several workers need the same --start-at")
-    workload = build_workload(
-        options,
-        worker_count=worker_count,
-        start_time=start_at,
-        pause_seconds=pause_seconds,
-        period_seconds=period_seconds,
-        close_after_seconds=close_after_seconds,
-    )
     with OperatorClient.from_credentials(credentials_path, retry_seconds=60) as operator:
+        proxy_set = operator.get_proxy_set()
+        workload = build_workload(
+            options,
+            (proxy_set.image_count, len(proxy_set.findings)),
+            select_close(options, close_after_seconds > 0),
+            worker_count=worker_count,
+            start_time=start_at,
+            period_seconds=period_seconds,
+            close_after_seconds=close_after_seconds,
+        )
         check = TeacherCheck(
-            node_python,
+            options["node_checkout"],
             credentials_path,
             node_directory or get_node_path(credentials_path.parent, 0),
             credentials_path.parent / f"check-{operator.get_status().cluster_id}",

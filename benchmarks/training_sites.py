@@ -20,8 +20,8 @@ from msgspec.structs import replace
 from petrel.cli.simulate import parse_range
 from petrel.client.operator import OperatorClient
 from petrel.protocol import votes
-from petrel.protocol.admin_messages import RoundReport
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.operator.rounds import RoundReport
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.provisioning.cluster_directory import get_node_path
 from petrel.server.config import NodeDirectory

@@ -1,64 +1,73 @@
 # Example Prometheus alerts for one Petrel cluster. docs/monitoring.md gives each one's remedy.
+# An alert of a task other than the default one has the label `task`.
 
 groups:
   - name: petrel
     rules:
       # A pause or a fork explains a delay, and has its own alert.
       - alert: PetrelRoundLate
-        expr: max(petrel_round_overdue_seconds) > 600 unless max(max_over_time(petrel_paused[2m])) > 0
+        expr: >-
+          max by (task) (petrel_round_overdue_seconds) > 600
+          unless max by (task) (max_over_time(petrel_paused[2m])) > 0
         labels: {severity: warning}
         annotations:
           summary: The open round is over 10 minutes past its deadline.
 
       - alert: PetrelPublicationLate
         expr: >-
-          max(petrel_publication_delay_seconds) > 120
-          unless max(max_over_time(petrel_paused[2m])) > 0
-          unless max(max_over_time(petrel_teacher_fork[2m])) > 0
+          max by (task) (petrel_publication_delay_seconds) > 120
+          unless max by (task) (max_over_time(petrel_paused[2m])) > 0
+          unless max by (task) (max_over_time(petrel_teacher_fork[2m])) > 0
         labels: {severity: critical}
         annotations:
           summary: A round closed over 2 minutes ago and is not published.
 
+      - alert: PetrelScanFailing
+        expr: max by (task) (petrel_collusion_scan_failing) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A collusion scan keeps failing, and publication waits for it. See `petrel status`.
+
       - alert: PetrelPaused
-        expr: max(petrel_paused) > 0
+        expr: max by (task) (petrel_paused) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: Rounds have been paused for an hour. `petrel round resume` ends the pause.
 
       - alert: PetrelTeacherFork
-        expr: max(petrel_teacher_fork) > 0
+        expr: max by (task) (petrel_teacher_fork) > 0
         labels: {severity: critical}
         annotations:
           summary: A site saw a teacher version that the cluster has lost. Publication has stopped.
 
       - alert: PetrelTeacherForkUnconfirmed
-        expr: max(petrel_teacher_fork_unconfirmed) > 0
+        expr: max by (task) (petrel_teacher_fork_unconfirmed) > 0
         labels: {severity: critical}
         annotations:
           summary: The cluster has lost versions, or a retired key has leaked. See `petrel status`.
 
       - alert: PetrelBackupOld
-        expr: max(petrel_backup_overdue) > 0
+        expr: max by (task) (petrel_backup_overdue) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The last backup is older than storage.max_backup_age_hours. Check the backup timer.
 
       - alert: PetrelTeacherChanged
-        expr: max(petrel_teacher_alerts{kind="sudden_change"}) > 0
+        expr: max by (task) (petrel_teacher_alerts{kind="sudden_change"}) > 0
         labels: {severity: critical}
         annotations:
           summary: A finding's labels changed suddenly. `petrel status` names it and the version.
 
       - alert: PetrelTeacherDrift
-        expr: max(petrel_teacher_alerts{kind="drift"}) > 0
+        expr: max by (task) (petrel_teacher_alerts{kind="drift"}) > 0
         labels: {severity: warning}
         annotations:
           summary: A finding's labels have moved far from the baseline. See `petrel teacher history`.
 
       - alert: PetrelTeacherScoreFalling
-        expr: max(petrel_teacher_alerts{kind="falling_score"}) > 0
+        expr: max by (task) (petrel_teacher_alerts{kind="falling_score"}) > 0
         labels: {severity: critical}
         annotations:
           summary: A finding's AUROC on the reference labels has fallen. See `petrel teacher history`.
@@ -69,6 +78,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is unreachable or not ready."
+
+      - alert: PetrelNodeAbsent
+        expr: min by (node) (petrel_node_absent) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has been silent for an hour. Start or replace it."
+
+      - alert: PetrelRecoveryWaiting
+        expr: max by (node) (petrel_node_awaited) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is down until node {{ $labels.node }} starts or is declared lost."
 
       # A node that is being removed is not in petrel_nodes, but still counts in etcd's quorum.
       - alert: PetrelRedundancyLost
@@ -93,12 +116,11 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} holds commits that the cluster lacks."
 
-      # A node usually clears the alarm between two scrapes.
-      - alert: PetrelMetadataFull
-        expr: max(petrel_etcd_space_alarm) > 0 or max(delta(petrel_etcd_space_alarms[1h])) > 0
-        labels: {severity: critical}
+      - alert: PetrelMetadataLarge
+        expr: max(petrel_etcd_database_bytes) > 2 * 2^30
+        labels: {severity: warning}
         annotations:
-          summary: etcd refuses writes because of its quota, or did so in the last hour.
+          summary: etcd's database exceeds 2 GiB, so compaction or archival has failed.
 
       - alert: PetrelRepairStalled
         expr: petrel_pending_repairs > 0

@@ -2,8 +2,8 @@
 
     python create_trial_data.py CLINIC... [--shuffle CLINIC]
 
-Each image is noise, and each finding is a faint shape in it. The operator gets `proxy-set.csv` and
-`description.toml`. One site gets the files of image_learner.py, with few labelled images.
+Each image is noise, and each finding is a faint shape in it. public/ has the operator's images,
+private/ a hospital's labelled images, and new/ the images that its model is to score.
 `CLINIC.csv` stands for the predictions of another site's model: the truth plus an error of its own.
 """
 
@@ -15,15 +15,9 @@ import numpy as np
 from PIL import Image, ImageDraw
 
 IMAGE_PIXELS = 64
-IMAGE_COUNTS = {"proxy": 2000, "train": 60, "validation": 300}
+IMAGE_COUNTS = {"public": 1000, "private": 100, "new": 200}
 PREVALENCE = 0.25
-FINDINGS = {"Nodule": "A small disc", "Cavity": "A ring", "Fracture": "A diagonal line"}
-DESCRIPTION = """\
-images = "The directory proxy/ has one PNG file for each image ID."
-preparation = "Grayscale, 64 x 64 pixels. Resize the whole image; do not crop it."
-
-[findings]
-"""
+FINDINGS = ["Nodule", "Cavity", "Fracture"]
 
 
 def draw_image(labels: np.ndarray, generator: np.random.Generator) -> Image.Image:
@@ -57,13 +51,10 @@ def write_images(name: str, generator: np.random.Generator) -> tuple[list[str], 
 
 def create_trial_data(clinic_names: list[str], shuffled_clinic: str | None) -> None:
     generator = np.random.default_rng(0)
-    for name in ("train", "validation"):
+    for name in ("private", "new"):
         file_names, labels = write_images(name, generator)
-        write_table(f"{name}.csv", "path", [f"{name}/{f}" for f in file_names], labels.tolist())
-    image_ids, labels = write_images("proxy", generator)
-    write_table("proxy-set.csv", "image_id", image_ids, [[]] * len(image_ids))
-    definitions = "".join(f'{name} = "{text}"\n' for name, text in FINDINGS.items())
-    Path("description.toml").write_text(DESCRIPTION + definitions)
+        write_table(f"{name}/labels.csv", "path", file_names, labels.tolist())
+    image_ids, labels = write_images("public", generator)
     # All models find the same images hard.
     shared_logits = generator.normal(4.0 * labels - 3, 1)
     for name in clinic_names:

@@ -18,9 +18,15 @@ Sites had an SDK and an example job. Tried as a hospital's engineer would use it
 
 **Old checkpoints are thinned, not dropped.** Keeping the last few would send a retraction of last week back to the initial model. The agent drops the checkpoint that leaves the smallest gap for its age. With 8 checkpoints after 8,760 rounds, the test bounds the loss at 15 times the retracted versions, for 1 to 100 of them.
 
+**A learner cannot end the agent.** Training scripts call `sys.exit` and `parse_args`. Every exception but an interrupt is now the learner's failure, and the learner sees an empty command line. A learner's own SIGTERM handler that exits during one of its methods therefore counts as a failure too, and the service manager's kill then ends the agent, which is safe.
+
+**A download-only site is a site that is enrolled in no round.** A third role for tokens would have needed a decision at every route. An empty roster would still have been waited for, and a suspension keeps its share of the fault budget. All those counts derive from one predicate, so the flag is tested there. The site's kind is fixed at enrolment, so no open round's budget can lose a voter.
+
 **`best/` is a copy.** A symbolic link would be atomic and free, but needs a privilege on Windows. The copy is absent for the moment between two renames, and is rebuilt at the next start.
 
 ## The example
+
+This loss flattens the teacher over many rounds. [learner-recipe.md](learner-recipe.md) supersedes it and its benchmark.
 
 The backbone is frozen, so that a round takes seconds on a CPU and 40 sites could be measured. The settings were chosen on seed 0 of `benchmarks/agent_gain.py`, with one round through `Aggregator` and no choice of checkpoint.
 

@@ -66,6 +66,6 @@ voted for a current one, which the cluster ID prevents.
 - A member that starts with an empty log replays the first voters. If it was once the only voter, the
   log is too long for one message and has no snapshot, and the leader fails between two messages, it
   could elect itself. That needs a declared loss or an earlier shrink to that node; the model check's
-  changes do not contain such a history. It was later [reproduced and fixed](bug-blank-founder-elects-itself.md).
+  changes do not contain such a history. It was later [reproduced and fixed](bugs/blank-founder-elects-itself.md).
 - A rotated-out key can still sign a teacher until the site has seen one of its successor, because it
   is the rightful key of the round that was open.

@@ -47,7 +47,7 @@ that need none cost no extra round trip.
 | Close early, or abandon | Left to tokens. The quorum still exceeds twice the sites that a token controls, and an upload enters one version at most |
 
 That left a token everything about sites before the first upload, and making one site leave. So the
-allowance of 15% was [removed](bug-token-can-remove-one-site.md), and every close needs the key.
+allowance of 15% was [removed](bugs/token-can-remove-one-site.md), and every close needs the key.
 
 ## Cost
 

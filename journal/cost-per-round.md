@@ -29,7 +29,7 @@ process is not. Every minute, and several times in each round, it scanned its bl
 of the archive on its event loop, and listed every file. Its cache holds four pages, or 512 rounds, so the
 existing test of 500 rounds ended just before each scan began to decode them all.
 
-The reconciler then kept the names of each page's blobs ([now checksums](bug-memory-grows-with-archive.md)), and its periodic scan comes every 20 ms per blob,
+The reconciler then kept the names of each page's blobs ([now checksums](bugs/memory-grows-with-archive.md)), and its periodic scan comes every 20 ms per blob,
 at most once a minute. `experiments/aged_archive.py 720 8760` timed one node before and after 29c4cc0:
 
 | History | Core-s in an hour without rounds: before | After | Longest scan, core-s: before | After |

@@ -1,5 +1,7 @@
 # Rebuilding a dead owner's shards before the close
 
+[Regions](regions.md) supersedes the successor by rotation.
+
 ## Problem
 
 With coded stripes, only its owner holds a slice. If the owner is dead, each slice is decoded from k

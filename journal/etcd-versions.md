@@ -1,5 +1,7 @@
 # Which etcd, and how to be safe on it
 
+[A later decision](etcd-defects.md) supersedes "The quota", and no longer accepts 3.5.16 to 3.5.23.
+
 ## Problem
 
 A node ran any `etcd` on `PATH`, although it writes to etcd's private log format and 3.7 has removed a flag that it passes. The default build has known defects too:

@@ -85,7 +85,7 @@ A node now holds the samples of only the findings that it works on, and the sele
 
 The figures are single runs of commit 89b3dd2, which also has the worker processes.
 
-A retraction held two states. It now holds [one at a time](bug-retraction-on-small-node.md), and compares them by sections.
+A retraction held two states. It now holds [one at a time](bugs/retraction-on-small-node.md), and compares them by sections.
 
 A node deletes the fragments of published rounds when under three reserves of its disk are free, 3 GiB at most, without asking the coordinator. The scan then decodes them from other nodes, or fails and is skipped. A scan that is still postponed five minutes after the publication is skipped too.
 

@@ -1,5 +1,7 @@
 # What may never go backwards
 
+Partly superseded by [the recovery path](recovery-path.md).
+
 ## Problem
 
 Rollback, restore and key rotation each passed their own tests. Combined on commit 2249c7a, they gave

@@ -1,7 +1,7 @@
 # A disk that hangs while its node joins or is replaced
 
 A model that read the supervisor suspected that such a node blocks the others for good, because it owns the
-replacement record. It does not. After 15 s it [declines status requests](bug-failed-disk-blocks-recovery.md), and
+replacement record. It does not. After 15 s it [declines status requests](bugs/failed-disk-blocks-recovery.md), and
 any other node then takes the record over, as from a dead node.
 
 We froze the file system of a real node as soon as it logged a step, and then restarted a healthy node. Each case

@@ -5,8 +5,8 @@ come from reading; no row is a new run. [The rule's limits](limits-of-the-rule.m
 
 | Limit | Why it stays |
 |---|---|
-| The newest commits are lost if declared, erased, restored and damaged disks exceed a minority | No remaining disk need have them. On two nodes one did, and [that is fixed](bug-two-nodes-lose-uploads.md) |
-| A restore abandons unpublished rounds, and undoes what followed the backup | A backup is promised to contain no upload, and cannot contain later events. Publication [waits for the operator](bug-recovery-revives-lost-changes.md) |
+| The newest commits are lost if declared, erased, restored and damaged disks exceed a minority | No remaining disk need have them. On two nodes one did, and [that is fixed](bugs/two-nodes-lose-uploads.md) |
+| A restore abandons unpublished rounds, and undoes what followed the backup | A backup is promised to contain no upload, and cannot contain later events. Publication [waits for the operator](bugs/recovery-revives-lost-changes.md) |
 | A backup with several damaged patches loses versions, and one without either copy of `image-keys` cannot be restored | The damage exceeds [the backup's redundancy](old-versions.md). The restore names what is lost |
 | A retry counts in the next round too, if the state directory is lost or the key is new | The request equals that of a site that votes again with an unchanged model |
 | A caching proxy replays an old manifest to a client other than the SDK | The request never reaches the cluster |

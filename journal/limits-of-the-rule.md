@@ -13,8 +13,8 @@ The tests are in `tests/aggregation/test_accuracy_limits.py`.
 | 30 colluders subtract 3 logits on a finding that 20 honest sites know: `test_provisional_labels_under_attack_...` | 3.1 times the error of publishing the prevalence | 1* | [Six limits on the range of levels](disputes-without-attack.md#designs), and [three changes of the shrinkage](provisional-levels.md#errors-without-reference-labels). The same uploads arise with the sides swapped, so only withholding or outside information helps |
 | 15% add 0.15 logits while the sites distill: `test_small_offset_...` | A mean label of 1.37 times the prevalence after 100 rounds | 1.1 | [Group weights, and a median](#small-offsets). No estimate from one round's levels can meet the limit |
 | 15% add 0.5 times an irrelevant feature: `test_teacher_ignores_a_feature_...` | A slope of 0.67, where the truth has 0 | 0.1* | [Lower weights for such a group](lock-in.md#the-cause) cut the tilt by under a third, and narrowed honest teachers to one feature. [Ten ideas](scattered-positives.md#what-failed) failed against colluders who stay near honest errors |
-| The whole fault budget attacks 10,000 cells at their quorum: `test_no_trusted_label_at_its_quorum_...` | 29 trusted labels lie over 3 logits above every honest vote on a roster of 60; 34 on a roster of 20 with `min_contributors` of 5 | 0* | [Four radii of the support test](support-test.md#the-radius). A noisy count cannot separate the two sides with certainty. A lowered `min_contributors` [no longer raises the rate](bug-lowered-quorum-has-no-support-test.md), unless the fault budget is under 4 |
-| Calibrated honest sites that each see a third of the features: `test_calibrated_sites_...` | 0.69 times the prevalence after 12 rounds | 0.9 | [Matching the sites' mean probability](combining-version-4.md#what-failed), and [a lift in every round](lock-in.md#the-lift-of-the-level), made other networks drift. So did [a prototype with stored state](bug-rare-finding-understated.md) |
+| The whole fault budget attacks 10,000 cells at their quorum: `test_no_trusted_label_at_its_quorum_...` | 29 trusted labels lie over 3 logits above every honest vote on a roster of 60; 34 on a roster of 20 with `min_contributors` of 5 | 0* | [Four radii of the support test](support-test.md#the-radius). A noisy count cannot separate the two sides with certainty. A lowered `min_contributors` [no longer raises the rate](bugs/lowered-quorum-has-no-support-test.md), unless the fault budget is under 4 |
+| Calibrated honest sites that each see a third of the features: `test_calibrated_sites_...` | 0.69 times the prevalence after 12 rounds | 0.9 | [Matching the sites' mean probability](combining-version-4.md#what-failed), and [a lift in every round](lock-in.md#the-lift-of-the-level), made other networks drift. So did [a prototype with stored state](bugs/rare-finding-understated.md) |
 | Only 27 of 200 sites recognize the positives: `test_positives_that_only_specialists_...` | AUROC 0.54 | 0.8* | [Higher weights for groups and families](scattered-positives.md#what-failed) helped colluders. No fix from the uploads alone is possible, because 27 colluders can send the same votes on negatives |
 
 ## Privacy
@@ -32,7 +32,7 @@ The tests are in `tests/privacy/test_privacy_limits.py`. The first and the last 
 
 ## Variants without a test of their own
 
-These share a cause with a row above: findings that colluders have withheld as `disputed`; pushes on at most 8 images, among precise sites, or behind a [small shared error](bug-hidden-push-raises-level.md); scaled or scattered votes; an attack after a limit expires or while the scan is skipped; the flat teacher at a small private share; small rosters that lose positives; the readers of hundreds of versions; and locating the pool from site categories.
+These share a cause with a row above: findings that colluders have withheld as `disputed`; pushes on at most 8 images, among precise sites, or behind a [small shared error](bugs/hidden-push-raises-level.md); scaled or scattered votes; an attack after a limit expires or while the scan is skipped; the flat teacher at a small private share; small rosters that lose positives; the readers of hundreds of versions; and locating the pool from site categories.
 
 ## Attempts
 

@@ -42,7 +42,7 @@ The cost is that different backbones keep a low level, as they do under a median
 | e = 0.5, where the gap is real | 0.50 | 0.51 | 0.69 | 0.39 |
 | e = 0.05 with 1 logit of noise, where counting it diverges | 0.52 | 0.51 | 0.67 | 0.28 |
 
-Two designs with state were rejected by reasoning. Holding the parent's level while it lies within the gap would ignore a falling prevalence. Testing whether a site's deviation persists between rounds would mistake a site that retrains daily for one that knows something else, as [a later prototype](bug-rare-finding-understated.md) confirmed.
+Two designs with state were rejected by reasoning. Holding the parent's level while it lies within the gap would ignore a falling prevalence. Testing whether a site's deviation persists between rounds would mistake a site that retrains daily for one that knows something else, as [a later prototype](bugs/rare-finding-understated.md) confirmed.
 
 Without the lift, a flat teacher's level rested near 0.6. The correction for 4-bit rounding had been proportional to the scale, but the measured bias is -0.004 to -0.010 logits for every deviation from 0.2 to 2.2. Ties at the boundaries of 8-bit codes cause it. With a constant correction, the level on `partial` at e = 0.01 rose from 0.71 to 0.80 in 200 rounds.
 

@@ -38,6 +38,8 @@ recorded set first; otherwise its retry would get a new key and count twice.
 
 ## Where acceptance is stored
 
+Superseded: the caller now [names the set of an array](named-array-order.md).
+
 In the state directory, a lost directory or a second machine would silently adopt the new order with
 old arrays. So the cluster stores it, and the SDK repeats it if a restore lost it.
 

@@ -20,7 +20,7 @@ also takes about 2 kB out of every commit.
 
 The index is a list of sorted runs, merged when a round is archived, in the same transaction. A run
 has at most 2^20 entries of 16 bytes, so 600 sites add five full runs a year. The digests are
-uniform, so a lookup reads one range of each run and needs no fence pointers.
+uniform, so a lookup reads one range of each run and needs no fence pointers. [Longer runs](twenty-thousand-sites.md#the-idempotency-index) supersede that limit.
 
 | Option | Why not (by calculation; none was built) |
 |---|---|
@@ -37,4 +37,4 @@ order, a round can be archived between the two steps and be in neither.
 Format 1 is converted once, before any node serves (`server/migration.py`). A conversion in the
 background was rejected: until it ended, old keys would be unknown, and the deletion rule for blobs
 assumes that an archived round gains no new references. Digests that format 1 wrote stay in
-etcd's log and free pages until the node [erases them](bug-digests-of-format-1.md).
+etcd's log and free pages until the node [erases them](bugs/digests-of-format-1.md).

@@ -1,3 +1,5 @@
+import ast
+import gc
 import os
 import shutil
 import signal
@@ -14,12 +16,37 @@ os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
+def parse_without_garbage_collection(*arguments, _parse=ast.parse, **options):
+    """Python 3.11.7 raises SystemError if a finalizer formats a traceback during `ast.parse`.
+
+    An earlier test's garbage would then fail a test, or crash pytest's report of an `xfail`.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return _parse(*arguments, **options)
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+ast.parse = parse_without_garbage_collection
+
+
 @pytest.fixture(scope="session", autouse=True)
 def seeded_secrets():
     from tests.seeded_secrets import seed_secrets  # It imports NumPy, so it follows the variables.
 
     with pytest.MonkeyPatch.context() as monkeypatch:
         seed_secrets(monkeypatch)
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def user_state_directory(tmp_path_factory):
+    """Nodes and clients write to it by default, and must not use the real one."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("user-state")))
         yield
 
 

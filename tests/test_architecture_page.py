@@ -11,7 +11,7 @@ PAGE = (ROOT / "docs" / "architecture.md").read_text()
 def test_named_source_files_exist():
     paths = [path.as_posix() for root in (SOURCE, ROOT / "tests") for path in root.rglob("*.py")]
     names = re.findall(r"`([\w/]+\.py)`", PAGE)
-    assert "node.py" in names
+    assert "node/background_loops.py" in names
     assert [name for name in names if not any(p.endswith(f"/{name}") for p in paths)] == []
 
 
@@ -20,6 +20,7 @@ def test_named_transactions_and_loops_exist():
     loops = re.findall(r"The loop `(\w+)`", PAGE)
     assert transactions and loops
     for module, function in transactions:
-        assert f"def {function}(" in (SOURCE / "metadata" / f"{module}.py").read_text(), function
-    loop_table = (SOURCE / "server" / "node.py").read_text()
-    assert [loop for loop in loops if f".{loop}," not in loop_table] == []
+        [path] = (SOURCE / "metadata").glob(f"*/{module}.py")
+        assert f"def {function}(" in path.read_text(), function
+    loop_table = (SOURCE / "server" / "node" / "background_loops.py").read_text()
+    assert [loop for loop in loops if not re.search(rf"[.(]{loop},", loop_table)] == []

@@ -11,6 +11,8 @@ from pathlib import Path
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "petrel"
 ZSTD_PACKAGES = {"backports", "compression"}
+PLUGINS = {"tomli-w", "onnxscript", "pylibjpeg"}
+"""Loaded by msgspec, by PyTorch's exporter and by pydicom."""
 # A package imports only from itself and from earlier layers.
 LAYERS = [
     {"files"},
@@ -20,7 +22,7 @@ LAYERS = [
     {"storage", "etcd"},
     {"metadata"},
     {"server", "client"},
-    {"provisioning"},
+    {"provisioning", "learner"},
     {"simulation"},
     {"cli"},
 ]
@@ -53,28 +55,26 @@ def test_packages_import_only_from_earlier_layers():
 
 
 def test_dependencies_are_exactly_the_imported_distributions():
-    requirements = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    requirements = project["dependencies"] + project["optional-dependencies"]["learner"]
     declared = {re.match(r"[\w-]+", requirement)[0] for requirement in requirements}
     # Python 3.14 has compression.zstd, and earlier versions get it from backports-zstd.
     modules = {name.partition(".")[0] for _, name in list_imports(SOURCE)} - ZSTD_PACKAGES
     distributions = packages_distributions()
     imported = {
-        distributions[module][0].lower().replace("_", "-")
+        distributions.get(module, [module])[0].lower().replace("_", "-")
         for module in modules - sys.stdlib_module_names - {"petrel"}
     }
-    assert declared == imported | {
-        "backports-zstd",
-        "tomli-w",
-    }  # msgspec needs tomli-w to write TOML.
+    assert declared == imported | {"backports-zstd"} | PLUGINS
 
 
-def test_only_the_node_and_its_application_see_all_services():
+def test_only_the_node_package_sees_all_services():
     importers = {
-        path.relative_to(SOURCE).as_posix()
+        path.parent.relative_to(SOURCE).as_posix()
         for path, name in list_imports(SOURCE)
         if name.startswith("petrel.server.services")
     }
-    assert importers == {"server/node.py", "server/http/application.py"}
+    assert importers == {"server/node", "server/services"}
 
 
 def test_server_modules_have_no_import_cycle():

@@ -1,6 +1,6 @@
 """A reader that decodes the secret mask, instead of averaging it away.
 
-A site is muted or not, so each version adds a 0-or-1 multiple of its deviation to the teacher. The
+A site is downweighted or not, so each version adds 0 or 1 times its deviation to the teacher. The
 reader undoes the smoothing, and searches for projections of the versions that take two values.
 Each is one site's mask, and a regression on the masks gives the deviations. The event only selects
 among them: that site's mask is 0 in every round in which it is absent.

@@ -1,11 +1,7 @@
 """Recompute sampled cells of every teacher version, and compare them with the published ones.
 
 The site statistics and the noise come from `petrel.aggregation`, and the rest from `reference`.
-It runs in a process of its own:
-
-    python -m load_suite.check CREDENTIALS NODE_DIRECTORY CHECK_DIRECTORY
-
-CHECK_DIRECTORY holds each round's report, and the sampled cells' state between runs.
+A check directory holds each round's report, and the sampled cells' state between runs.
 """
 
 import hashlib
@@ -14,8 +10,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ProcessPoolExecutor
-from dataclasses import dataclass
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Protocol
 
@@ -24,23 +19,21 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from load_suite.bodies import RoundPredictions, is_bad_site
 from load_suite.reference import ReferenceFinding
 from petrel import aggregation
 from petrel.aggregation.levels import build_raw_tables
 from petrel.aggregation.noise import sample_noise
 from petrel.aggregation.statistics import Group
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
-from petrel.protocol.admin_messages import RoundInputsReport, RoundReport
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.operator.rounds import RoundInputsReport, RoundReport
 from petrel.protocol.signatures import decode_signed
-from petrel.protocol.split_rows import compute_row_levels
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
-from petrel.protocol.votes import RANGE_SIZE, Rows, get_ranges
+from petrel.protocol.votes import RANGE_SIZE, Rows, compute_levels, get_ranges
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index
 
@@ -48,7 +41,6 @@ SAMPLED_IMAGE_COUNT = 500
 MAX_PROCESS_COUNT = 8
 SITES_PER_TASK = 10
 IMAGES_PER_TASK = 1000
-DISTILLING_SUFFIX = ".distilling"
 STATE_FILE = "cells.npz"
 
 
@@ -100,36 +92,6 @@ class Uploads(Protocol):
         """Return the digest of all of the site's votes, which the noise key covers."""
 
 
-@dataclass(frozen=True)
-class GeneratedUploads:
-    """The load generator's uploads, which any process can generate again."""
-
-    check_directory: Path
-    image_count: int
-    finding_count: int
-    round_number: int
-
-    def is_bad(self, site_index: int) -> bool:
-        return is_bad_site(site_index)
-
-    def get_roster(self, site_index: int) -> NDArray[np.bool_]:
-        return np.ones(self.finding_count, np.bool_)
-
-    def select_votes(self, site_index: int, image_indices: NDArray[np.int64]) -> list[Rows]:
-        return _generate_predictions(self).select_votes(site_index, image_indices)
-
-    def get_vote_digest(self, secret: bytes, settings: AggregationSettings, site_index: int) -> str:
-        step = FOUR_BIT_FORMAT.get_shard_image_count(self.image_count, self.finding_count, settings)
-        return hash_slices(secret, _generate_predictions(self).iterate_slices(site_index, step))
-
-
-@lru_cache(maxsize=1)
-def _generate_predictions(uploads: GeneratedUploads) -> RoundPredictions:
-    marker_path = uploads.check_directory / f"round-{uploads.round_number}{DISTILLING_SUFFIX}"
-    shape = uploads.image_count, uploads.finding_count
-    return RoundPredictions(*shape, uploads.round_number, marker_path.exists())
-
-
 def hash_slices(secret: bytes, slices: Iterable[Rows]) -> str:
     hasher = aggregation.create_vote_hasher(secret)
     for votes in slices:
@@ -159,10 +121,14 @@ def check_teachers(
                 saved["images"],
                 saved["state"],
             )
-    results = []
+    # A large check takes minutes, in which the cluster may stop.
+    versions = []
     for version in range(checked_version + 1, _fetch_manifest(transport, "latest").version + 1):
         manifest = _fetch_manifest(transport, version)
         report_path = save_round_report(transport, check_directory, manifest.round)
+        versions.append((version, manifest, report_path, _fetch_codes(transport, manifest)))
+    results = []
+    for version, manifest, report_path, codes in versions:
         recorded = msgspec.json.decode(report_path.read_bytes(), type=RoundReport).inputs
         if recorded is None:
             raise PetrelError(
@@ -171,7 +137,7 @@ def check_teachers(
             )
         if version == 1:
             image_indices = select_checked_images(secret, proxy_set.image_count, recorded.settings)
-            state = np.zeros((len(image_indices), len(proxy_set.findings)), np.uint16)
+            state = np.zeros((len(image_indices), len(proxy_set.findings)), np.uint32)
         replay = RoundReplay(
             secret,
             recorded,
@@ -181,7 +147,7 @@ def check_teachers(
         )
         state = replay.release_cells(version, image_indices, state)
         expected = aggregation.get_teacher_codes(state)
-        actual = _fetch_codes(transport, manifest)[image_indices]
+        actual = codes[image_indices]
         if len(differences := np.argwhere(actual != expected)):
             row, finding_index = differences[0]
             raise VerificationError(
@@ -237,8 +203,8 @@ class RoundReplay:
         )
 
     def release_cells(
-        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
-    ) -> NDArray[np.uint16]:
+        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint32]
+    ) -> NDArray[np.uint32]:
         """Return the next state [image, finding] of `image_indices`, which include the pool."""
         self._statistics = self._analyze_sample(version, image_indices, parent_state)
         noise_key = self._derive_noise_key()
@@ -246,12 +212,10 @@ class RoundReplay:
         parts = [slice(start, start + IMAGES_PER_TASK) for start in starts]
         tasks = [
             self._executor.submit(
-                release_images,
-                self._inputs,
-                self._statistics,
-                noise_key,
+                _release_uploads,
+                partial(release_images, self._inputs, self._statistics, noise_key),
+                partial(_select_votes, self._predictions, self._load_indices),
                 image_indices[part],
-                self._select_votes(image_indices[part]),
                 parent_state[part],
             )
             for part in parts
@@ -264,13 +228,18 @@ class RoundReplay:
         return round(eligible_count / max(1, int(self._inputs.may_vote[rows].sum())), 3)
 
     def _analyze_sample(
-        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
+        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint32]
     ) -> aggregation.SiteStatistics:
         inputs = self._inputs
         sample_indices = aggregation.select_sample_indices(
             self._secret, inputs.round_number, self._predictions.image_count, inputs.settings
         )
-        sample = FOUR_BIT_FORMAT.build_sample(self._select_votes(sample_indices))
+        site_groups = [
+            self._load_indices[start : start + SITES_PER_TASK]
+            for start in range(0, len(self._load_indices), SITES_PER_TASK)
+        ]
+        build_sample = partial(_build_sample, self._predictions, sample_indices)
+        sample = np.concatenate(list(self._executor.map(build_sample, site_groups)))
         votes, levels = FOUR_BIT_FORMAT.read_sample(sample.swapaxes(0, 1))
         parent_sample = parent_state[image_indices.searchsorted(sample_indices)].T
         samples = map(aggregation.FindingSample, votes, parent_sample, levels)
@@ -293,10 +262,29 @@ class RoundReplay:
             self._secret, inputs, self._statistics, list(vote_digests), parent_sha256
         )
 
-    def _select_votes(self, image_indices: NDArray[np.int64]) -> list[Rows]:
-        """Return the parts of `Uploads.select_votes`, [site, finding, byte]."""
-        sites = [self._predictions.select_votes(i, image_indices) for i in self._load_indices]
-        return [np.stack(parts) for parts in zip(*sites, strict=True)]
+
+def _select_votes(
+    uploads: Uploads, site_indices: list[int], image_indices: NDArray[np.int64]
+) -> list[Rows]:
+    """Return the parts of `Uploads.select_votes`, [site, finding, byte]."""
+    sites = [uploads.select_votes(site_index, image_indices) for site_index in site_indices]
+    return [np.stack(parts) for parts in zip(*sites, strict=True)]
+
+
+def _build_sample(
+    uploads: Uploads, image_indices: NDArray[np.int64], site_indices: list[int]
+) -> Rows:
+    return FOUR_BIT_FORMAT.build_sample(_select_votes(uploads, site_indices, image_indices))
+
+
+def _release_uploads(
+    release: Callable[..., NDArray[np.uint32]],
+    select_votes: Callable[[NDArray[np.int64]], list[Rows]],
+    image_indices: NDArray[np.int64],
+    parent_state: NDArray[np.uint32],
+) -> NDArray[np.uint32]:
+    """The task generates its own votes, so that no process holds those of all checked images."""
+    return release(image_indices, select_votes(image_indices), parent_state)
 
 
 def release_images(
@@ -305,23 +293,13 @@ def release_images(
     noise_key: bytes,
     image_indices: NDArray[np.int64],
     parts: list[Rows],
-    parent_state: NDArray[np.uint16],
-) -> NDArray[np.uint16]:
+    parent_state: NDArray[np.uint32],
+) -> NDArray[np.uint32]:
     """Like `combine_shard`, with the reference implementation and for any `image_indices`."""
     finding_count = parent_state.shape[1]
-    levels = [compute_row_levels(get_ranges(part)) for part in parts]
+    levels = [compute_levels(get_ranges(part)) for part in parts]
     tables = list(map(statistics.build_tables, levels))
     raw_tables = list(map(build_raw_tables, levels))
-    signs = list(map(_compute_saturation_signs, levels))
-    thresholds = np.concatenate(
-        [
-            np.take_along_axis(
-                _compute_saturation_thresholds(logits, table), part[None, ..., RANGE_SIZE:], -1
-            )
-            for logits, table, part in zip(levels, tables, parts, strict=True)
-        ],
-        axis=-1,
-    )
 
     def decode_votes(part_tables: list[Rows], rows: NDArray[np.intp], index: int) -> Rows:
         return np.hstack(
@@ -346,49 +324,27 @@ def release_images(
         finding = ReferenceFinding(
             decode_votes(tables, rows, index),
             decode_votes(raw_tables, rows, index),
-            thresholds[:, rows, index],
-            decode_votes(signs, rows, index).view(np.int8),
             int(statistics.flat_voter_counts[index]),
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.sites["group"][rows, index] == Group.CONCENTRATED,
-            statistics.is_in_limited_family[rows, index],
+            statistics.is_in_limited_correlated_group[rows, index],
             inputs.settings,
             inputs.fault_budgets[index],
             int(inputs.get_cell_quorums(statistics.is_eligible.sum(axis=0).tolist())[index]),
             int(inputs.safe_vote_counts[index]),
             inputs.round_number,
-            **msgspec.structs.asdict(parameters),
-            sample_noise=partial(sample_finding, index),
+            parameters.window,
+            parameters.step,
+            parameters.precision,
+            parameters.outlier_step,
+            parameters.stride,
+            parameters.support_width,
+            parameters.has_level_correction,
+            partial(sample_finding, index),
         )
         state[:, index] = finding.release_cells(parent_state[:, index])
     return state
-
-
-def _find_outer_votes(levels: NDArray[np.float32]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the lowest and the highest vote of each vote's range, as [site, finding, level]."""
-    is_split, is_second = levels[..., 6:7] < levels[..., 5:6], np.arange(16) >= 6
-    return np.where(is_split & is_second, 6, 0), np.where(is_split & ~is_second, 5, 14)
-
-
-def _compute_saturation_signs(levels: NDArray[np.float32]) -> Rows:
-    """Return the bytes of `ReferenceFinding.saturation_signs` as tables [site, finding, level]."""
-    is_lowest, is_highest = np.arange(16) == _find_outer_votes(levels)
-    signs = np.zeros(levels.shape, np.int8)
-    signs[is_lowest & (levels > -3)], signs[is_highest & (levels < 3)] = -1, 1
-    return signs.view(np.uint8)
-
-
-def _compute_saturation_thresholds(
-    levels: NDArray[np.float32], tables: Rows
-) -> NDArray[np.float64]:
-    """Return `ReferenceFinding.saturation_thresholds` as tables [end, site, finding, level]."""
-    ends = []
-    for sign, outer in zip((-1, 1), _find_outer_votes(levels), strict=True):
-        codes = [np.take_along_axis(tables, votes, -1) for votes in (outer, outer - sign)]
-        is_capped = sign * np.take_along_axis(levels, outer, -1) < 3
-        ends.append(np.where(is_capped, np.mean(codes, axis=0), np.nan))
-    return np.stack(ends)
 
 
 def _analyze_finding(
@@ -435,12 +391,3 @@ def run_check(
                 print(msgspec.json.encode(result).decode())
     except PetrelError as error:
         sys.exit(str(error))
-
-
-def main() -> None:
-    credentials_path, node_path, directory = map(Path, sys.argv[1:])
-    run_check(credentials_path, node_path, directory, partial(GeneratedUploads, directory))
-
-
-if __name__ == "__main__":
-    main()

@@ -10,8 +10,8 @@ import msgspec
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from petrel.client.endpoint import Endpoint
-from petrel.client.transport import Transport
+from petrel.client.network.endpoint import Endpoint
+from petrel.client.network.transport import Transport
 from petrel.protocol.errors import PetrelError
 from petrel.simulation.local_cluster import LocalCluster
 
@@ -34,6 +34,8 @@ class ResourceUsage(msgspec.Struct, frozen=True):
 
 class ResourceMonitor(Protocol):
     def start_measurement(self) -> None: ...
+
+    def read_usage(self) -> ResourceUsage: ...
 
     def finish_measurement(self) -> ResourceUsage: ...
 
@@ -75,9 +77,12 @@ class ProcessMonitor:
     def finish_measurement(self) -> ResourceUsage:
         self._is_finished.set()
         self._thread.join()
+        return self.read_usage()
+
+    def read_usage(self) -> ResourceUsage:
         self._sample_processes()
         cpu_seconds, written_bytes = {}, 0
-        for process_id, (final_cpu_seconds, final_written_bytes) in self._counters.items():
+        for process_id, (final_cpu_seconds, final_written_bytes) in dict(self._counters).items():
             initial_cpu_seconds, initial_bytes = self._initial_counters.get(process_id, (0, 0))
             cpu_seconds[process_id] = final_cpu_seconds - initial_cpu_seconds
             written_bytes += final_written_bytes - initial_bytes
@@ -109,7 +114,7 @@ class ProcessMonitor:
                 self._etcd_process_ids |= {each.pid for each in processes if each.name() == "etcd"}
 
     def _sample_processes(self) -> None:
-        for node_index, processes in self._processes.items():
+        for node_index, processes in dict(self._processes).items():
             resident_bytes = 0
             for process in processes:
                 with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
@@ -133,6 +138,9 @@ class MetricsMonitor:
         self._initial_metrics = self._scrape_nodes()
 
     def finish_measurement(self) -> ResourceUsage:
+        return self.read_usage()
+
+    def read_usage(self) -> ResourceUsage:
         final_metrics = self._scrape_nodes()
 
         def sum_increases(name: str) -> float:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from petrel import Client
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
-from petrel.metadata.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
+from petrel.metadata.teachers.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
 from petrel.server.blobs import reconciler
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.isolated_node import run_metadata_store

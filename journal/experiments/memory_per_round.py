@@ -2,7 +2,7 @@
 
     python -m journal.experiments.memory_per_round DIRECTORY ROUND_COUNT FIRST_TRACED_ROUND
 
-journal/bug-memory-grows-with-archive.md has the results.
+journal/bugs/memory-grows-with-archive.md has the results.
 """
 
 import os

@@ -4,7 +4,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from petrel.client.agent.learner import Learner
+    from petrel.client.agent.learner import Evaluation, Learner
     from petrel.client.errors import (
         ArrayOrderError,
         HistoryForkError,
@@ -15,12 +15,13 @@ if TYPE_CHECKING:
         TeacherTimeoutError,
     )
     from petrel.client.site import Client
-    from petrel.client.teacher import Teacher
+    from petrel.client.teachers.teacher import Teacher
     from petrel.protocol.errors import PetrelError
 
 __all__ = [
     "ArrayOrderError",
     "Client",
+    "Evaluation",
     "HistoryForkError",
     "Learner",
     "NotSavedError",
@@ -37,6 +38,11 @@ def __getattr__(name: str) -> Any:
     """Import on first use, so that `petrel --help` does not load NumPy."""
     if name not in __all__:
         raise AttributeError(f"module 'petrel' has no attribute {name!r}")
-    module_names = {"Client": "site", "Learner": "agent.learner", "Teacher": "teacher"}
+    module_names = {
+        "Client": "site",
+        "Evaluation": "agent.learner",
+        "Learner": "agent.learner",
+        "Teacher": "teachers.teacher",
+    }
     module_name = module_names.get(name, "errors")
     return getattr(importlib.import_module(f"petrel.client.{module_name}"), name)

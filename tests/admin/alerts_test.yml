@@ -27,6 +27,18 @@ tests:
         eval_time: 33m
         exp_samples: [*node_down, *no_redundancy, {labels: '{alertname="PetrelUnavailable"}', value: 1}]
 
+  - name: one task's pause does not hide another task's late round
+    interval: 1m
+    input_series:
+      - {series: 'petrel_node_ready{instance="0"}', values: 1x9}
+      - {series: 'petrel_paused{instance="0"}', values: 1x9}
+      - {series: 'petrel_round_overdue_seconds{instance="0"}', values: 900x9}
+      - {series: 'petrel_round_overdue_seconds{instance="0", task="chest"}', values: 900x9}
+    promql_expr_test:
+      - expr: count by (alertname, task) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="PetrelRoundLate", task="chest"}', value: 1}]
+
   - name: a healthy single node, then every threshold is passed during a pause
     interval: 1m
     input_series:
@@ -35,7 +47,7 @@ tests:
       - {series: petrel_node_ready, values: 1x120}
       - {series: petrel_round_overdue_seconds, values: 0x60 60+60x59}
       - {series: petrel_publication_delay_seconds, values: 3x60 60+60x59}
-      - {series: petrel_etcd_space_alarms, values: 0x70 1x49}
+      - {series: petrel_etcd_database_bytes, values: 5000000x70 3000000000x49}
       - {series: petrel_paused, values: 0x40 1x79}
       - {series: petrel_teacher_fork, values: 0x70 1x49}
       - {series: petrel_teacher_fork_unconfirmed, values: 0x70 1x49}
@@ -51,7 +63,7 @@ tests:
       - expr: *firing
         eval_time: 110m
         exp_samples:
-          - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
+          - {labels: '{alertname="PetrelMetadataLarge"}', value: 1}
           - {labels: '{alertname="PetrelPaused"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
           - {labels: '{alertname="PetrelTeacherForkUnconfirmed"}', value: 1}
@@ -92,3 +104,14 @@ tests:
       - expr: *firing
         eval_time: 40m
         exp_samples: [*round_late, {labels: '{alertname="PetrelTeacherFork"}', value: 1}]
+
+  - name: a collusion scan keeps failing
+    interval: 1m
+    input_series:
+      - {series: 'petrel_node_ready{instance="0"}', values: 1x10}
+      - {series: 'petrel_collusion_scan_failing{instance="0"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="PetrelScanFailing"}', value: 1}]

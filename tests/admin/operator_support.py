@@ -10,7 +10,7 @@ from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
 from petrel.cli.main import main
-from petrel.client.transport import Transport
+from petrel.client.network.transport import Transport
 from petrel.protocol.messages import ProxySetInfo, Receipt, RoundInfo
 
 SMALL_NETWORK_SETTINGS = {
@@ -46,14 +46,17 @@ def create_predictions(shape, site_index):
     return (1 / (1 + np.exp(-logits))).astype(np.float32)
 
 
-def upload_predictions(credentials, predictions, idempotency_key=None):
+def upload_predictions(
+    credentials, predictions, idempotency_key=None, scored_set_id=None, task="default"
+):
     body = io.BytesIO()
     np.save(body, predictions)
-    with Transport(credentials, retry_seconds=60) as transport:
+    with Transport(credentials, retry_seconds=60, task=task) as transport:
         proxy_set = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
         number = transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo).round
         key = idempotency_key or f"round-{number}"
         headers = {"Idempotency-Key": key, "Petrel-Proxy-Set": proxy_set.id}
+        headers["Petrel-Scored-Proxy-Set"] = scored_set_id or proxy_set.id
         return transport.call_with_retries(
             lambda endpoint: transport.send_once(
                 endpoint,

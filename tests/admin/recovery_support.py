@@ -20,9 +20,9 @@ def create_backup(network, *deleted_patterns):
     return backup_path
 
 
-def restore_backup(network, should_resume=True):
+def restore_backup(network, should_resume=True, keeps_reference_files=False):
     """Return the command's JSON output."""
-    lose_every_disk(network)
+    lose_every_disk(network, keeps_reference_files)
     arguments = ["backup", "restore", network.directory / "backup", network.cluster.directory]
     result = run_json_command(network.cluster.admin_credentials_path, *arguments)
     start_restored_nodes(network)

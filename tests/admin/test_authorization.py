@@ -3,14 +3,24 @@
 import pytest
 
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import administration, enrolment, records, rounds
-from petrel.metadata.authorization import authorize_writes
-from petrel.metadata.bootstrap import initialize_cluster
+from petrel.metadata import records
+from petrel.metadata.access import administration, enrolment
+from petrel.metadata.access.authorization import authorize_writes
+from petrel.metadata.cluster.bootstrap import initialize_cluster
+from petrel.metadata.rounds.queries import get_settings
 from petrel.placement.membership import create_first_membership
-from petrel.protocol import admin_messages as messages
-from petrel.protocol.cluster_key import StaleChallengeError
 from petrel.protocol.credentials import generate_token, hash_token
 from petrel.protocol.errors import ApiError
+from petrel.protocol.operator.cluster_key import StaleChallengeError
+from petrel.protocol.operator.fields import MAX_SITES_PER_REQUEST
+from petrel.protocol.operator.sites import (
+    NewSite,
+    RosterChange,
+    SiteEnrolment,
+    SiteSchedule,
+    SiteSelection,
+    TokenRotation,
+)
 from petrel.protocol.privacy_settings import SAFE_DIRECTIONS
 from petrel.protocol.settings import Settings, flatten_settings, override_settings
 from tests.admin.test_transactions import (
@@ -51,27 +61,27 @@ class Cluster:
         return refusal.value.challenge
 
     def add(self, names, findings=None, first_round=None, **options):
-        sites = [messages.NewSite(name, hash_token(name), findings) for name in names]
-        request = messages.SiteEnrolment(sites, first_round)
+        sites = [NewSite(name, hash_token(name), findings) for name in names]
+        request = SiteEnrolment(sites, first_round)
         return self.run_action(enrolment.enrol_sites, request, FINDINGS, **options)
 
     def approve(self, names, findings=("Mass",), **options):
-        request = messages.RosterChange(names, findings)
+        request = RosterChange(names, findings)
         self.run_action(enrolment.change_rosters, request, FINDINGS, **options)
 
     def revoke(self, names, **options):
-        self.run_action(enrolment.revoke_sites, messages.SiteSelection(names), **options)
+        self.run_action(enrolment.revoke_sites, SiteSelection(names), **options)
 
     def schedule(self, names, **options):
-        request = messages.SiteSchedule(names, last_round=1)
+        request = SiteSchedule(names, last_round=1)
         self.run_action(enrolment.schedule_sites, request, **options)
 
     def suspend(self, names, **options):
-        self.run_action(enrolment.set_suspension, messages.SiteSelection(names), True, **options)
+        self.run_action(enrolment.set_suspension, SiteSelection(names), True, **options)
 
     def rotate(self, names, **options):
         for name in names:
-            request = messages.TokenRotation(name, hash_token(generate_token()))
+            request = TokenRotation(name, hash_token(generate_token()))
             self.run_action(enrolment.rotate_site_token, request, **options)
 
 
@@ -88,7 +98,7 @@ def test_change_of_one_site_needs_the_key_even_before_the_first_upload(action):
 
 
 def test_largest_enrolment_fits_in_one_transaction():
-    names = list_names(10 + messages.MAX_SITES_PER_REQUEST, 10)
+    names = list_names(10 + MAX_SITES_PER_REQUEST, 10)
     transaction = Cluster(10).add(names, has_key=True)
 
     condition_count = len(transaction.key_conditions) + len(transaction.prefix_conditions)
@@ -103,8 +113,8 @@ def test_concurrent_changes_conflict_so_that_a_challenge_is_used_once():
 
 def test_token_replaces_only_the_challenge_for_settings():
     def get_challenges():
-        revocation = enrolment.revoke_sites, messages.SiteSelection(["site-0"])
-        weakening = administration.change_settings, {"aggregation.min_contributors": 2}
+        revocation = enrolment.revoke_sites, SiteSelection(["site-0"])
+        weakening = administration.change_settings, {"aggregation.min_contributors": 20}
         return [
             cluster.get_challenge(decide(cluster.snapshot, *action))
             for action in (revocation, weakening)
@@ -158,7 +168,7 @@ def test_weakening_a_setting_needs_the_key_even_before_the_first_upload(name, va
         with expect_refusal(name):
             cluster.run_action(administration.change_settings, {name: value})
     cluster.run_action(administration.change_settings, {name: value}, has_key=needs_key)
-    assert flatten_settings(rounds.get_settings(cluster.snapshot))[name] == value
+    assert flatten_settings(get_settings(cluster.snapshot))[name] == value
 
 
 def test_every_safe_direction_names_a_setting():

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from petrel.client.errors import HistoryForkError, NotSavedError, ProblemError
-from petrel.protocol.backups import BackupIndex
+from petrel.protocol.recovery.backups import BackupIndex
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import ClusterStartError
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
@@ -166,7 +166,7 @@ def test_damage_is_found_by_verify_and_repaired_by_a_routine_backup(
 
 
 def test_routine_backups_of_a_long_history_hash_every_file_in_turn(network, tmp_path, monkeypatch):
-    monkeypatch.setattr("petrel.client.backup_directory.ROUTINE_CHECK_BYTES", 1)
+    monkeypatch.setattr("petrel.client.operator.backup_storage.ROUTINE_CHECK_BYTES", 1)
     command = [network.cluster.admin_credentials_path, "backup", "create", tmp_path]
     file_count = run_json_command(*command)["file_count"]
     flipped, truncated = sorted(tmp_path.glob("files/codes-*"))[:2]

@@ -93,7 +93,7 @@ def test_interrupted_first_backup_is_not_reported_as_damaged(
             raise click.Abort
         replace_private_file(path, content)
 
-    monkeypatch.setattr("petrel.client.backup_directory.replace_private_file", write_file)
+    monkeypatch.setattr("petrel.client.operator.backup_storage.replace_private_file", write_file)
     create_backup(network, tmp_path, exit_code=1)
 
     arguments = [network.cluster.admin_credentials_path, "backup", "verify", tmp_path]

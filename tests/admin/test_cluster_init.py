@@ -10,7 +10,7 @@ from petrel.cli.main import main
 from petrel.protocol.credentials import hash_token, read_credentials
 from petrel.provisioning.certificates import Authority
 from petrel.provisioning.node_changes import create_node_directory, plan_node_address
-from petrel.rpc.addresses import get_expiry
+from petrel.rpc.reloading_context import get_expiry
 from petrel.server.config import NodeDirectory
 
 CLEAN_PROXY_SET = "image_id,Edema,Lung Opacity\n007,,\nb.png,,\n"
@@ -142,6 +142,7 @@ def test_advertised_addresses_differ_from_bound_ones(tmp_path):
         (["--nodes=1", "--images=10000001"], "not in the range"),
         (["--nodes=1", "--set=round.period"], "KEY=VALUE"),
         (["--nodes=1", "--set=round.period=1"], "unknown setting 'round.period'"),
+        (["--nodes=1", "--set=aggregation.min_contributors=8"], "--sites 8"),
         (["--nodes=1", "--set=aggregation.noise_sigma_logits=0"], "noise_sigma_logits"),
     ],
 )

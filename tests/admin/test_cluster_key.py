@@ -9,10 +9,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from petrel import Client
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol import cluster_key
 from petrel.protocol.credentials import write_credentials
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import RoundInfo
+from petrel.protocol.operator import cluster_key
 from petrel.protocol.signatures import decode_signed
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (

@@ -81,7 +81,8 @@ def assert_cluster_continues(network, tmp_path):
         with network.create_client() as client:
             teacher = client.get_latest_teacher()
         expected = network.teachers[LATEST_VERSION].labels
-        assert teacher.version == version and np.nanmean(np.abs(teacher.labels - expected)) < 0.05
+        labels = teacher.confirm_order().labels
+        assert teacher.version == version and np.nanmean(np.abs(labels - expected)) < 0.05
     assert wait_for_histories(network.cluster).version == version
     assert network.operator.get_status().fork is None
 

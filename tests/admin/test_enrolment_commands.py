@@ -8,8 +8,8 @@ import sys
 import pytest
 
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import SiteInfo

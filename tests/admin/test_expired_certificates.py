@@ -46,7 +46,6 @@ def test_status_names_expired_peer_certificates_instead_of_lost_nodes(tmp_path):
 
         assert "renew-certificates" in output and "declare-lost" not in output
         run_command("", "cluster", "renew-certificates", cluster.directory)
-        restart_nodes()
         cluster.wait_until_ready()
 
 
@@ -57,4 +56,4 @@ def test_certificate_that_expires_under_a_running_node_is_critical():
     [problem] = _find_expiring_certificates([node], now)
 
     assert (problem.severity, problem.title) == ("critical", "A certificate has expired")
-    assert "one node at a time" not in problem.remedy
+    assert "without a restart" in problem.remedy

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import ForkAcknowledgement
-from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import generate_token
+from petrel.protocol.operator.cluster_key import find_cluster_key
+from petrel.protocol.recovery.forks import ForkAcknowledgement
 from petrel.protocol.signatures import sign_document
 from petrel.provisioning.recoveries import read_recoveries
-from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.disk_copies import copy_disks, roll_back_disks, roll_back_without_evidence
 from tests.admin.operator_support import run_json_command
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
@@ -34,7 +34,7 @@ def test_first_fork_is_reported_and_recorded_as_it_is_acknowledged(network, tmp_
     admin_path, directory = network.cluster.admin_credentials_path, network.cluster.directory
     lower_noise_for_one_round(network)
     lost_rho = get_cumulative_rho(network)
-    roll_back_disks(network.cluster)
+    roll_back_without_evidence(network)
     network.publish_round()
     network.operator.declare_fork()
     addition = ["operator", "add", "monitor", "--read-only", "--output-directory", tmp_path]
@@ -88,11 +88,11 @@ def test_operator_recovers_a_token_that_is_newer_than_the_copy_on_a_stale_node(n
 
 
 @pytest.mark.parametrize(
-    ("is_operator_recovery", "has_witness"),
+    ("is_operator_recovery", "has_evidence"),
     [(False, True), (True, True), (False, False), (True, False)],
 )
 def test_key_proof_of_the_lost_history_is_stale(
-    network, monkeypatch, is_operator_recovery, has_witness
+    network, monkeypatch, is_operator_recovery, has_evidence
 ):
     network.publish_round()
     [lost] = network.operator.list_teachers(1)
@@ -112,7 +112,7 @@ def test_key_proof_of_the_lost_history_is_stale(
         monkeypatch.setattr(client.transport, "send_request", record_request)
         client.recover_operator() if is_operator_recovery else client.set_settings({NOISE: 1})
     roll_back_disks(network.cluster)
-    if has_witness:
+    if has_evidence:
         with pytest.raises(ProblemError, match="history_forked"):
             network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
 
@@ -127,7 +127,7 @@ def test_key_proof_of_the_lost_history_is_stale(
 def test_declared_fork_covers_the_lost_history_after_a_second_restart(network):
     lower_noise_for_one_round(network)
     lost_rho = get_cumulative_rho(network)
-    roll_back_disks(network.cluster)
+    roll_back_without_evidence(network)
     for _ in range(4):
         network.publish_round()
     copy_disks(network.cluster)  # This restarts every node.
@@ -150,47 +150,55 @@ def test_repeated_command_records_an_acknowledgement_that_was_interrupted(networ
     ]
 
 
-@pytest.fixture(scope="module")
-def unconfirmed(tmp_path_factory, request):
-    """A lost manifest whose key was retired after the rollback, and the next one published.
+@pytest.mark.parametrize("command", ["acknowledge-fork", "dismiss-fork"])
+def test_manifest_of_a_retired_key_is_an_unconfirmed_privacy_loss(network, command):
+    lower_noise_for_one_round(network)
+    [lost] = network.operator.list_teachers(1)
+    lost_epsilon = network.operator.get_privacy_report().tiers[0].cumulative_epsilon
+    roll_back_without_evidence(network)
+    rotate_keys(network)
+    network.operator.abandon_round(2)
 
-    The optional parameter is the last round of a site.
-    """
-    with start_small_network(tmp_path_factory.mktemp("unconfirmed"), 1) as network:
-        if hasattr(request, "param"):
-            network.operator.schedule_sites(["absent"], last_round=request.param)
-        copy_disks(network.cluster)
-        for _ in range(3):
-            network.publish_round()
-        [lost] = network.operator.list_teachers(1)
-        roll_back_disks(network.cluster)
-        run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
-        network.operator.abandon_round(1)
-        with pytest.raises(ProblemError, match="no current key"):
-            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
-        network.publish_round()
-        return lost, network.operator.list_teachers(1)[0]
+    with pytest.raises(ProblemError, match="no current key"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
 
-
-def test_manifest_of_a_retired_key_ends_the_reuse_of_round_numbers(unconfirmed):
-    lost, latest = unconfirmed
-    assert latest.round > lost.round + 1
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only the acknowledgement charges an unconfirmed fork",
-)
-def test_manifest_of_a_retired_key_raises_the_privacy_loss(unconfirmed):
-    lost, latest = unconfirmed
-    assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+    report = run_json_command(network.cluster.admin_credentials_path, "privacy", "report")
+    assert report["tiers"][0]["cumulative_epsilon"] > lost_epsilon
+    assert network.publish_round() > lost.version
+    privacy = network.operator.list_teachers(1)[0].privacy
+    assert privacy.cumulative_rho + privacy.unconfirmed_rho > lost.privacy.cumulative_rho
+    run_operator_command(network, "teacher", command)
+    network.publish_round()
+    privacy = network.operator.list_teachers(1)[0].privacy
+    assert privacy.unconfirmed_rho == 0
+    assert (privacy.cumulative_rho > lost.privacy.cumulative_rho) == (command != "dismiss-fork")
+    [receipt] = network.upload_round([0])
+    assert (receipt.round > 1000) == bool(receipt.history_id) == (command != "dismiss-fork")
 
 
-@pytest.mark.parametrize("unconfirmed", [100], indirect=True)
-def test_manifest_of_a_retired_key_ends_the_reuse_despite_a_scheduled_departure(unconfirmed):
-    lost, latest = unconfirmed
-    assert latest.round > lost.round
+def test_extreme_fields_of_a_forged_manifest_do_not_stop_publication(network):
+    rotate_keys(network)
+    network.operator.abandon_round(2)
+    [latest] = network.operator.list_teachers(1)
+    changes = [
+        {"privacy": replace(latest.privacy, mechanism="other", rho=1e308, cumulative_rho=1e308)},
+        {"privacy": replace(latest.privacy, parameters={"surcharge_rho": -1e308}, rho=-1e308)},
+        {"privacy_settings": {NOISE: "text"}},
+        {"published_at": latest.published_at.replace(year=1)},
+        {"published_at": latest.published_at.replace(tzinfo=None)},
+    ]
+    for version, change in enumerate(reversed(changes), 9):
+        forged = replace(latest, version=version, **change)
+        forged = sign_document(forged, list_key_pairs(network)[0].private_key)
+        with pytest.raises(ProblemError) as refusal:
+            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=forged)
+        assert refusal.value.status < 500
+        assert network.operator.get_privacy_report().unconfirmed_rho >= 0
+
+    network.publish_round()
+
+    with network.create_client() as client:
+        assert client.get_latest_teacher().manifest.privacy.lost_history_rho == 0
 
 
 @pytest.mark.parametrize("has_receipt", [False, True])
@@ -212,7 +220,7 @@ def test_forged_manifest_advances_no_join_or_departure(network, has_receipt):
         return states["site-7"], states["late"]
 
     assert advance_round() == ("active", "scheduled")
-    assert network.upload_round([7])[0].round > 1000
+    assert network.upload_round([7])[0].round == 4
     assert advance_round() == ("departed", "active")
 
 

@@ -62,14 +62,13 @@ def test_resumption_ends_the_gap_of_suspended_sites(network):
     assert get_coverage(network) == [1, 1]
 
 
-def test_acceptance_ends_the_gap_of_an_earlier_proxy_set(network):
+def test_scores_on_the_newest_set_end_the_gap_of_an_earlier_proxy_set(network):
     operator, findings = network.operator, [*OLD_FINDINGS, "added"]
     network.publish_round()
     operator.update_proxy_set(operator.prepare_proxy_set_update(join_image_ids(OLD_IDS), findings))
     for _ in range(2):
         network.publish_round()
-    for index in range(len(NAMES)):
-        follow_site_remedy(network, index, "withheld:proxy_set", "proxy-set accept")
+    assert ",added\n" in follow_site_remedy(network, 0, "withheld:proxy_set", "proxy-set export")
     sites = enumerate(network.credentials[:-1])
     uploads = [(site, support.create_predictions((SHAPE[0], 3), seed)) for seed, site in sites]
     support.publish_round(operator, uploads)

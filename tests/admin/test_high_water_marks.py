@@ -10,12 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from petrel import Client, PetrelError
-from petrel.client.backup_directory import BackupDirectory
 from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.metadata import records, restoration
+from petrel.client.operator.backup_directory import BackupDirectory
+from petrel.client.operator.backup_storage import DirectoryStorage
+from petrel.metadata import records
+from petrel.metadata.recovery import restoration
 from petrel.protocol.messages import Manifest, Receipt
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
 from petrel.protocol.signatures import decode_signed, sign_document
 from petrel.provisioning.certificates import Authority
 from petrel.server.config import KeyPair, read_secrets
@@ -273,7 +275,7 @@ if "node" in sys.orig_argv:
     run_transaction, gate_path = MetadataStore.run_transaction, Path(__file__).with_name("gate")
 
     async def run_after_gate(store, decide, *arguments):
-        while getattr(decide, "__name__", "") == "record_lost_version" and gate_path.exists():
+        while getattr(decide, "__name__", "") == "record_lost_document" and gate_path.exists():
             gate_path.with_suffix(".reached").touch()
             await asyncio.sleep(0.01)
         return await run_transaction(store, decide, *arguments)
@@ -312,7 +314,7 @@ def test_evidence_that_is_committed_after_the_acknowledgement_is_no_new_fork(
     assert_next_round_has_newest_key(network)
 
 
-def test_operator_can_declare_a_rollback_that_no_site_witnesses(network):
+def test_operator_can_declare_a_rollback_that_no_site_reports(network):
     network.publish_round()
     copy_disks(network.cluster)
     network.publish_round()
@@ -360,14 +362,14 @@ def test_manifest_forged_with_a_retired_key_stops_nothing_and_costs_no_privacy(n
     assert fetch_latest_manifest(network).privacy.lost_history_rho == 0
 
 
-@pytest.mark.parametrize("has_witness", [True, False])
-def test_second_restore_of_one_backup_reuses_no_number(network, has_witness):
+@pytest.mark.parametrize("has_records", [True, False])
+def test_second_restore_of_one_backup_reuses_no_number(network, has_records):
     network.publish_round()
     run_operator_command(network, "backup", "create", network.directory / "backup")
     restore_backup(network)
     network.publish_round()
     [first] = network.operator.list_teachers(1)
-    if not has_witness:  # As with other copies of the cluster directory and the backup.
+    if not has_records:  # As with other copies of the cluster directory and the backup.
         (network.directory / "backup" / "petrel-restores.json").unlink()
         (network.cluster.directory / "recoveries.json").unlink(missing_ok=True)
 
@@ -376,7 +378,7 @@ def test_second_restore_of_one_backup_reuses_no_number(network, has_witness):
     network.publish_round()
     [second] = network.operator.list_teachers(1)
     assert second.version > first.version and second.round > first.round + 1
-    if has_witness:
+    if has_records:
         assert second.privacy.cumulative_rho > first.privacy.cumulative_rho
 
 
@@ -403,7 +405,7 @@ def test_restore_continues_past_an_acknowledged_fork_that_its_backup_lacks(netwo
 
 def remove_key_record(network):
     """Make the backup one that was taken before the cluster had recorded its first keys."""
-    backup = BackupDirectory(network.directory / "backup")
+    backup = BackupDirectory(DirectoryStorage(network.directory / "backup"))
     index, secret = backup.read_index(), bytes.fromhex(list_key_pairs(network)[0].cluster_secret)
     keyring = Keyring(index.cluster_id, lambda: {1: secret})
     content = keyring.unseal(restoration.BACKUP_PURPOSE, index.sealed_metadata)
@@ -413,7 +415,7 @@ def remove_key_record(network):
     sealed = keyring.seal(restoration.BACKUP_PURPOSE, content)
     document = msgspec.json.encode(replace(index, sealed_metadata=sealed))
     digest = hashlib.sha256(document).hexdigest().encode()
-    (backup.path / "index.json").write_bytes(b"%s\n%s\n" % (document, digest))
+    (network.directory / "backup" / "index.json").write_bytes(b"%s\n%s\n" % (document, digest))
 
 
 @pytest.mark.parametrize("has_rotated", [False, True])

@@ -11,7 +11,7 @@ from petrel.etcd.client import EtcdClient
 from petrel.etcd.conditions import send_transactions
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.protocol.node_messages import NewNode
+from petrel.protocol.operator.nodes import NewNode
 from petrel.server.config import NodeDirectory
 from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import start_small_network

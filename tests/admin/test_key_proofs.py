@@ -9,7 +9,7 @@ import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.cluster_key import (
+from petrel.protocol.operator.cluster_key import (
     CHALLENGE_HEADER,
     PROOF_HEADER,
     create_proof,

@@ -9,9 +9,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.client.verifier import DocumentVerifier
-from petrel.protocol.cluster_key import ClusterKey
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.operator.cluster_key import ClusterKey
 from petrel.protocol.signatures import decode_signed, sign_document
 from petrel.protocol.signing_keys import endorse_key
 from petrel.server.config import KeyPair, read_secrets

@@ -8,16 +8,14 @@ from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import write_credentials
 from petrel.protocol.signatures import sign_document
-from petrel.server.http.operator.problems.rounds import _describe_pause
 from tests.admin.disk_copies import copy_disks, roll_back_disks
-from tests.admin.operator_support import run_command
+from tests.admin.operator_support import run_command, wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
-from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 CONFIRM = ("round", "resume", "--confirm-repeated")
@@ -110,16 +108,14 @@ def test_restore_keeps_replaced_and_revoked_tokens_invalid(network, tmp_path):
     assert network.publish_round(range(6))
 
 
-@pytest.mark.parametrize(
-    "is_rollback",
-    [False, pytest.param(True, marks=expect_failure("only the lost disks record the revocation"))],
-)
+@pytest.mark.parametrize("is_rollback", [False, True])
 def test_revoked_token_reads_no_teacher_after_a_recovery(network, is_rollback):
     create_backup(network)
     copy_disks(network.cluster)
     run_operator_command(network, "site", "revoke", "site-7")
     if is_rollback:
         roll_back_disks(network.cluster)
+        run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
     else:
         restore_backup(network, should_resume=False)
 
@@ -129,25 +125,54 @@ def test_revoked_token_reads_no_teacher_after_a_recovery(network, is_rollback):
     assert teacher is None
 
 
-@expect_failure("neither the backup nor the cluster directory has the revocation")
 def test_token_that_was_revoked_without_the_cluster_directory_stays_invalid(network):
-    network.operator.add_operator("second")
+    credentials = network.operator.add_operator("second")
     create_backup(network)
     with OperatorClient(network.operator.credentials) as token_only:
         token_only.revoke_operator("second")
+    wait_until((network.cluster.get_node_directory(0) / "revoked-token-hashes").exists)
 
-    assert "second" not in restore_backup(network)["valid_operator_tokens"]
+    restore_backup(network, should_resume=False, keeps_reference_files=True)
+
+    with OperatorClient(credentials) as revoked, pytest.raises(ProblemError, match="invalid_token"):
+        revoked.get_status()
 
 
-def test_pause_with_suspended_votes_still_says_what_its_command_confirms(network):
-    create_backup(network)
-    restore_backup(network, should_resume=False)
-    pause = network.operator.get_status().pause
+def test_refusal_names_every_cause_and_an_override_covers_only_its_own(network, tmp_path):
+    network.operator.declare_fork()
+    network.operator.close_round(network.upload_round()[0].round)
+    run_operator_command(network, "site", "rotate", "site-0", "--output-directory", tmp_path / "a")
+    network.operator.suspend_sites(["site-1"])
+    network.operator.approve_findings(["site-2"], ["finding-00"])
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    network.operator.set_settings({"aggregation.noise_sigma_logits": 0.02})
+    set_labels(network, len(OLD_IDS), 100)
+    update_proxy_set(network, OLD_IDS[1:])
+    details = {
+        "--override invalidated-tokens": "token of site-0",
+        "--publish-suspended": "suspension of site-1",
+        "--override earlier-rosters": "site-2 left a roster",
+        "--override earlier-settings": "noise_sigma_logits",
+        "--override earlier-reference-labels": "earlier reference labels",
+        "--override withdrawn-images": "an update has withdrawn",
+    }
 
-    problem = _describe_pause(pause, {3: ["site-7"]}, pause.paused_at)
-
+    for command, exit_code in [(CONFIRM, 1), (CONFIRM[:2], 1), (["status"], 0)]:
+        output = run_operator_command(network, *command, exit_code=exit_code)
+        assert [text for text in [*details.values(), *details] if text not in output] == []
+    problem = find_problem(network, "pause")
+    assert problem.commands[0] == "petrel round abandon 3"
     assert problem.commands[-1].endswith("--confirm-repeated")
-    assert "Repeat every later revocation" in problem.remedy and "abandon" in problem.remedy
+    assert "Repeat every later revocation" in problem.remedy
+    for omitted in details:
+        options = " ".join(details.keys() - {omitted}).split()
+        run_operator_command(network, *CONFIRM, *options, exit_code=1)
+    assert network.operator.get_round(3).state == "closed"
+
+    run_operator_command(network, *CONFIRM, *" ".join(details).split())
+
+    wait_until(lambda: network.operator.get_round(3).teacher_version)
+    assert "an update has withdrawn" in str(list(network.operator.iterate_audit_entries()))
 
 
 @pytest.mark.parametrize("change", [["suspend"], ["approve", "--finding=finding-01"]])
@@ -159,7 +184,8 @@ def test_acknowledgement_pauses_if_a_closed_round_has_withdrawn_votes(network, c
     run_operator_command(network, "teacher", "acknowledge-fork")
 
     assert network.operator.get_status().pause is not None
-    assert "closed before site-7" in run_operator_command(network, *CONFIRM, exit_code=1)
+    output = run_operator_command(network, *CONFIRM, exit_code=1)
+    assert "Round 3 closed before" in output and "site-7" in output
     network.operator.abandon_round(3)
     run_operator_command(network, *CONFIRM)
     assert network.publish_round()
@@ -239,7 +265,9 @@ def test_declined_retraction_blocks_no_later_confirmation(network):
     present_manifest(network, lost)
     assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)
 
-    run_operator_command(network, *CONFIRM, "--publish-suspended")
+    run_operator_command(network, *CONFIRM, "--publish-suspended", exit_code=1)
+    run_operator_command(network, *CONFIRM, "--override=unconfirmed-retraction", exit_code=1)
+    run_operator_command(network, *CONFIRM, "--override=lost-retraction")
 
     present_manifest(network, lost)
     network.operator.pause_rounds()

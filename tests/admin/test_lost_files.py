@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from petrel.client.errors import ProblemError
+from petrel.protocol.accounting import get_reserved_rho
 from petrel.protocol.messages import SeenVersion
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
@@ -27,7 +28,7 @@ def publish_and_get_parent_digest(network):
     network.operator.close_round(number)
     wait_until(lambda: network.operator.get_round(number).teacher_version, 60)
     with network.create_client() as client:
-        assert not np.isnan(client.get_latest_teacher().labels).any()
+        assert not np.isnan(client.get_latest_teacher().confirm_order().labels).any()
     return network.operator.get_round(number).inputs.parent_state_sha256
 
 
@@ -70,7 +71,7 @@ def test_version_of_a_lost_archive_page_is_no_lost_history_and_can_be_retracted(
         retraction = ["teacher", "retract", "--reason=test"]
         assert "has lost the record" in run_operator_command(network, *retraction, 3, exit_code=1)
         run_operator_command(network, *retraction, 1)
-        assert np.isnan(client.get_latest_teacher().labels).all()
+        assert np.isnan(client.get_latest_teacher().confirm_order().labels).all()
     assert "labels" in loss
 
 
@@ -84,3 +85,21 @@ def test_prune_keeps_the_versions_from_which_a_kept_one_is_computed(network):
         assert client.get_teacher(2).version == 2
     assert "Versions 1 to 1 stay" in output
     assert network.operator.prune_teachers(3).first_kept_version == 3
+
+
+@pytest.mark.parametrize(
+    ("lost_kind", "is_retracted"), [("codes", False), ("residuals", False), ("codes", True)]
+)
+def test_lost_state_reserves_the_first_releases_again_once(network, lost_kind, is_retracted):
+    network.operator.prune_teachers(4)
+    create_backup(network, f"files/{lost_kind}-4-*")
+    restore_backup(network)
+
+    if is_retracted:
+        run_operator_command(network, "teacher", "retract", "--reason=test", 1)
+    for _ in range(2):
+        publish_and_get_parent_digest(network)
+
+    first, *later = (each.privacy for each in network.operator.list_teachers() if each.version > 4)
+    assert first.rho >= get_reserved_rho(first) > 0
+    assert {privacy.rho for privacy in later} == {first.parameters["update_rho"]}

@@ -10,11 +10,11 @@ import pytest
 from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import CredentialsError
-from petrel.protocol.privacy_events import EVENTS_DIRECTORY, read_privacy_events
+from petrel.protocol.recovery.privacy_events import EVENTS_DIRECTORY, read_privacy_events
 from tests.admin.disk_copies import (
     copy_disks,
     lose_every_disk,
-    roll_back_disks,
+    roll_back_without_evidence,
     start_restored_nodes,
 )
 from tests.admin.operator_support import run_command
@@ -140,21 +140,21 @@ def test_changes_before_the_backup_cost_nothing_again(network):
     assert get_cumulative_rho(network) == pytest.approx(spent_rho + repeated_rho + 2 * privacy.rho)
 
 
-@pytest.mark.parametrize("has_witness", [False, True])
-def test_acknowledged_fork_covers_lower_noise_that_no_site_has_seen(network, has_witness):
+@pytest.mark.parametrize("has_evidence", [False, True])
+def test_acknowledged_fork_covers_lower_noise_that_no_site_has_seen(network, has_evidence):
     copy_disks(network.cluster)
     network.publish_round()
-    if has_witness:
+    if has_evidence:
         with network.create_client() as client:
             client.get_latest_teacher()
     set_noise(network, 0.1)
     network.publish_round(range(1, 8))
     lost_rho = get_cumulative_rho(network)
-    roll_back_disks(network.cluster)
+    roll_back_without_evidence(network)
     # The round numbers of the surviving history pass those of the lost one.
     for _ in range(4):
         network.publish_round(range(1, 8))
-    if has_witness:
+    if has_evidence:
         with network.create_client() as client, pytest.raises(HistoryForkError):
             client.get_latest_teacher()
 

@@ -84,7 +84,9 @@ def test_commands_resume_and_refuse(tmp_path):
         assert run_json_command(admin, *arguments)["node_id"] == 3
         shutil.rmtree(cluster.get_node_directory(3))
         assert run_json_command(admin, *arguments)["node_id"] == 3
-        assert "Node 3 joins once it runs" in run_command(admin, "status")
+        output = run_command(admin, "status")
+        assert "Until that is complete, 1 may fail.\n  Node 3 joins once it runs" in output
+        assert "Critical" not in output and "No further node may fail" not in output
         run_command(admin, "node", "remove", 3)
         assert run_json_command(admin, *arguments)["node_id"] == 4
         assert network.list_actions().count("node.add") == 2

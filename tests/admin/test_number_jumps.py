@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from petrel.client.site_report import fetch_report
-from petrel.metadata.retention import find_first_kept_version
+from petrel.metadata.teachers.retention import find_first_kept_version
 from petrel.protocol.settings import RoundSettings
 from petrel.server.history.quality import assess_version, create_baseline
 from petrel.simulation.local_cluster import LocalCluster

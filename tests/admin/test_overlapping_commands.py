@@ -3,10 +3,10 @@
 import pytest
 
 from petrel.cli import reference_labels
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
 from petrel.protocol.credentials import hash_token
-from petrel.protocol.revoked_tokens import read_revoked_tokens
+from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_proxy_set_recovery import update_proxy_set

@@ -22,7 +22,7 @@ def update_proxy_set(network, image_ids, *options, exit_code=0):
 def set_labels(network, image_count, labelled_count):
     labels = np.full((image_count, SHAPE[1]), np.nan)
     labels[:labelled_count] = np.arange(labelled_count)[:, None] % 2
-    network.operator.set_reference_labels(labels)
+    network.operator.set_reference_labels(labels, network.operator.get_proxy_set().id)
 
 
 @pytest.mark.parametrize("has_rotation", [False, True])

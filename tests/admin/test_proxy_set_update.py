@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.client.errors import PredictionError, ProblemError
-from petrel.client.upload_transfer import UploadRecord
+from petrel.client.uploads.transfer import UploadRecord
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
@@ -110,12 +110,14 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         assert "applies from round 3" in output and "350, with 70 added" in output
         assert "20 images, of which 20 have reference labels" in output
         network.close_round(2)
-        first = clients[1].get_latest_teacher()
+        first = clients[1].get_latest_teacher(proxy_set_id=old_id)
         expected = aggregator.combine_round(old_values, round_number=2)
         assert np.array_equal(first.labels, expected, equal_nan=True)
         aggregator.change_proxy_set(MAPPING.rows, MAPPING.columns)
         run_shell_block("changes.md#The proxy set", 2, tmp_path)
-        [new_id] = {clients[index].accept_proxy_set().id for index in (3, 4, 5, 6)}
+        new_id = operator.get_proxy_set().id
+        for index, client in enumerate(clients):
+            client.proxy_set_id = old_id if index in (1, 2, 7) else new_id
         for round_number in (3, 4):
             uploads = {index: convert_to_new_order(values) for index, values in old_values.items()}
             for index in (0, 3, 4, 5, 6):
@@ -132,19 +134,19 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
             assert np.array_equal(teacher.labels, aggregator.combine_round(uploads), equal_nan=True)
             assert (teacher.manifest.patch_sha256 is None) == (round_number == 3)
             assert not np.isnan(teacher.labels[IS_KEPT][:, [0, 2]]).any()
-        assert "petrel proxy-set accept" in caplog.text
+        assert f"--proxy-set-id {new_id}" in caplog.text
         assert not np.isnan(clients[0].get_latest_teacher(include_provisional=True).labels).any()
 
-        # The accepted set belongs to the site, not to its state directory.
+        # The scored set belongs to the site, not to its state directory.
         with Client(network.credentials[1], state_directory=tmp_path / "empty") as fresh:
             for client in (clients[1], fresh):
-                view = client.get_latest_teacher()
+                view = client.get_latest_teacher().confirm_order()
                 assert view.image_ids == OLD_IDS and np.isnan(view.labels[:20]).all()
                 kept = convert_to_new_order(view.labels)[IS_KEPT][:, [0, 2]]
                 assert np.array_equal(kept, teacher.labels[IS_KEPT][:, [0, 2]])
                 view.save(tmp_path / "view.npy")
             assert np.array_equal(fresh.get_cached_teacher().codes, view.codes)
-        arguments = ["--state-directory", tmp_path / "empty", "--output", tmp_path / "view.npy"]
+        arguments = ["--state-directory", tmp_path / "empty", "--output", tmp_path / "view.csv"]
         output = run_command(tmp_path / "site-1.toml", "download", *arguments)
         assert f"{np.isfinite(view.labels).mean():.1%} of the labels" in output
         assert "No trusted labels" not in output
@@ -153,7 +155,7 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         with pytest.raises(ProblemError) as refusal:
             put_array(clients[2], 5, "0" * 64, old_values[2])
         assert refusal.value.code is ErrorCode.PROXY_SET_MISMATCH
-        old = clients[0].get_teacher(1)
+        old = clients[0].get_teacher(1, proxy_set_id=old_id)
         assert old.image_ids == OLD_IDS and np.array_equal(old.codes, first.codes)
         assert clients[7].get_site().findings == ["finding-01"]
         categories = operator.get_site_categories()
@@ -197,17 +199,16 @@ def test_refusals_retraction_and_restore(tmp_path):
         operator.retract_teachers(2, "test")
 
         expected = convert_to_new_order(first.labels)
-        assert np.array_equal(client.get_teacher(4).labels, expected, equal_nan=True)
+        assert np.array_equal(
+            client.get_teacher(4).confirm_order().labels, expected, equal_nan=True
+        )
         assert [f.finding for f in operator.get_status().findings] == NEW_FINDINGS
         run_command(admin_path, "backup", "create", tmp_path / "backup")
-        client.accept_proxy_set(client.get_newest_proxy_set().id)
-        with pytest.raises(ProblemError, match="already accepted"):
-            client.accept_proxy_set(first.proxy_set.id)
         lose_every_disk(network)
         run_command(admin_path, "backup", "restore", tmp_path / "backup", network.cluster.directory)
         start_restored_nodes(network)
 
-        assert client.get_proxy_set().image_ids == NEW_IDS
+        assert client.get_newest_proxy_set().image_ids == NEW_IDS
         with Client(network.credentials[1], state_directory=tmp_path / "empty") as fresh:
             assert fresh.get_teacher(1).image_ids == OLD_IDS
             assert fresh.get_teacher(4).image_ids == NEW_IDS
@@ -261,7 +262,7 @@ def test_update_and_converted_uploads_survive_the_loss_of_a_node(tmp_path):
         values = create_predictions(SHAPE, 0).astype(np.float16)
         with network.create_client(1) as retrying_client:
             # A crash after the commit leaves the record unresolved.
-            receipt = retrying_client.upload_predictions(values)
+            receipt = retrying_client.upload_predictions(values, proxy_set_id=old_id)
             directory = retrying_client.state.get_upload_directory(retrying_client.get_site())
             path = directory / receipt.sha256
             record = retrying_client.state.read_record(path, UploadRecord)
@@ -298,8 +299,8 @@ def test_scores_on_added_cells_count_if_the_round_closes_during_the_upload(tmp_p
         operator = network.operator
         network.upload_round(range(7))
         update = operator.prepare_proxy_set_update(join_image_ids(NEW_IDS), NEW_FINDINGS)
-        operator.update_proxy_set(update)
-        values = create_predictions(client.accept_proxy_set().shape, 0)
+        client.proxy_set_id = operator.update_proxy_set(update).id
+        values = create_predictions(client.get_proxy_set().shape, 0)
 
         def close_first_round(*_):
             if operator.get_round(1).state == "open":
@@ -312,17 +313,20 @@ def test_scores_on_added_cells_count_if_the_round_closes_during_the_upload(tmp_p
         assert operator.get_site_categories().sites["site-7"][1] != "abstained"
 
 
-def test_exclusion_follows_its_finding():
+@pytest.mark.parametrize("state", ["closed", "published"])
+def test_group_limit_follows_its_finding(state):
+    """A closed round has the cluster's current limits, and a published one its closure's."""
     keyring, transaction = Keyring("id", lambda: {1: bytes(32)}), Transaction(Snapshot())
-    round_ = records.Round(3, NOW, Settings(), 2, 3, NOW, proxy_set_number=1)
-    exclusions = seal_groups(
-        keyring, [LimitedGroup(last_round=9, finding_key=0, site_mask=b"\x80")]
-    )
+    round_ = records.Round(3, NOW, Settings(), 2, 3, NOW, state=state, proxy_set_number=1)
+    limits = seal_groups(keyring, [LimitedGroup(last_round=9, finding_key=0, site_mask=b"\x80")])
     transaction.put(
         records.PROXY_SETS, 1, records.ProxySet(1, "", 1, NEW_FINDINGS, [1, 2, 0], 1, 3)
     )
     transaction.put(records.ROUNDS, 3, round_)
-    transaction.put(records.CLOSURES, 3, records.Closure({0: "7"}, [0] * 3, exclusions))
+    if state == "closed":
+        transaction.put(records.GROUP_LIMITS, "", limits)
+        limits = None
+    transaction.put(records.CLOSURES, 3, records.Closure({0: "7"}, [0] * 3, limits))
     upload = records.SavedUpload(b"", "", NOW, 0, "", [], 1, "")
     transaction.put(records.UPLOADS.select_round(3), "site", upload)
     snapshot = Snapshot().apply_changes(KeyChange(*item, 1) for item in transaction.writes.items())

@@ -142,14 +142,16 @@ def test_confirmation_ends_the_pause_of_a_restore_and_keeps_its_uploads(new_netw
     assert network.close_round(number)
 
 
-def test_acceptance_of_the_proxy_set_ends_the_notice_of_outdated_sites(new_network):
+def test_upload_on_the_new_proxy_set_ends_the_notice_of_outdated_sites(new_network):
     network = new_network
     update_proxy_set(network, [*OLD_IDS[:-1], "image-0009999"])
     network.publish_round()
     for index in range(len(network.credentials)):
-        follow_site_remedy(network, index, "outdated_sites", "proxy-set accept")
+        output = follow_site_remedy(network, index, "outdated_sites", "proxy-set export")
+        set_id = re.search(r"--proxy-set-id (\w+)", output)[1]
+        [receipt] = network.upload_round([index], proxy_set_id=set_id)
     assert not find_problem(network, "outdated_sites")
-    network.publish_round()
+    support.wait_until(lambda: network.operator.get_round(receipt.round).teacher_version)
     assert network.operator.list_teachers(1)[0].coverage == [1, 1]
 
 

@@ -8,7 +8,7 @@ import pytest
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import hash_token, read_credentials
-from petrel.protocol.revoked_tokens import read_revoked_tokens
+from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import run_command, wait_for_histories
 from tests.admin.small_network import start_small_network

@@ -7,7 +7,7 @@ from petrel.client.errors import ProblemError
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
-from petrel.metadata.lost_changes import describe_withdrawn_images
+from petrel.metadata.recovery.lost_changes import describe_withdrawn_images
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
@@ -140,7 +140,7 @@ def test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array(net
         "--state-directory",
         tmp_path / "new",
     ]
-    assert "proxy-set accept" in run_command(tmp_path / "late.toml", *arguments, exit_code=1)
+    assert "--proxy-set-id" in run_command(tmp_path / "late.toml", *arguments, exit_code=1)
 
 
 def test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement(network):

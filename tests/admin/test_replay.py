@@ -5,10 +5,9 @@ import io
 
 import numpy as np
 import pytest
-from scipy.special import expit
 
 from petrel.aggregation import Aggregator
-from petrel.aggregation.vote_conversion import compute_fixed_ranges, round_predictions
+from petrel.aggregation.vote_conversion import round_predictions
 from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.upload_body import build_votes_body, get_media_type
 from petrel.protocol.votes import get_rounding_phase
@@ -73,7 +72,7 @@ def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(t
 
 
 @pytest.mark.slow
-def test_replay_follows_sites_that_accepted_a_later_proxy_set(tmp_path):
+def test_replay_follows_sites_that_scored_a_later_proxy_set(tmp_path):
     with start_small_network(tmp_path, 1) as network:
         cluster, order = network.cluster, np.random.default_rng(0).permutation(SHAPE[0])
         table_path = write_table(tmp_path, np.take(OLD_IDS, order), OLD_FINDINGS)
@@ -81,7 +80,7 @@ def test_replay_follows_sites_that_accepted_a_later_proxy_set(tmp_path):
         predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
         for index, values in predictions.items():
             with network.create_client(index) as client:
-                client.accept_proxy_set()
+                client.proxy_set_id = client.get_newest_proxy_set().id
                 assert client.upload_predictions(values[order]).round == 1
         network.close_round(1)
         with network.create_client() as client:
@@ -129,74 +128,6 @@ def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_pa
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("saturated_indices", "unsaturated_indices"),
-    [([0, 200], []), ([0, 127], []), ([0], [127, 200])],
-)
-def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(
-    tmp_path, saturated_indices, unsaturated_indices
-):
-    """Images 0 and 127 share a block only in the round's order, where they would set its range."""
-    rng = np.random.default_rng(0)
-    is_positive = np.isin(np.arange(SHAPE[0]), saturated_indices + unsaturated_indices)
-    order = np.roll(np.arange(SHAPE[0]), 1)
-    predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
-    truth = rng.normal(np.where(is_positive, 5.5, -9), 0.7)
-    for values in predictions.values():
-        values[:, 0] = expit(rng.normal(truth, 0.2))
-    with start_small_network(tmp_path, 1) as network:
-        cluster = network.cluster
-        table_path = write_table(tmp_path, np.take(OLD_IDS, order), OLD_FINDINGS)
-        run_command(cluster.admin_credentials_path, "proxy-set", "update", table_path, "--yes")
-        set_id = network.operator.get_proxy_set().id
-        for index, values in predictions.items():
-            body = build_votes_body(values[order].astype("f2").T, get_rounding_phase(index), 1)
-            with network.create_client(index) as client:
-                put_body(client, 1, set_id, body, {"Content-Type": get_media_type(body)})
-        path = f"/v1/teachers/{network.close_round(1)}/labels.npy"
-        with network.create_client() as client:
-            labels = np.load(io.BytesIO(client.transport.send_request("GET", path).body))
-        secret = bytes.fromhex(read_secrets(cluster.get_node_directory(0)).cluster_secret)
-
-    assert np.isnan(labels[saturated_indices, 0]).all()
-    assert (labels[unsaturated_indices, 0] > 0.95).all()
-    assert np.isfinite(labels[~is_positive, 0]).mean() > 0.9
-    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
-    aggregator.vote_versions = dict.fromkeys(predictions, 1)
-    aggregator.fixed_ranges = {
-        index: compute_fixed_ranges(
-            values[order], get_rounding_phase(index), np.argsort(order), range(SHAPE[1])
-        )
-        for index, values in predictions.items()
-    }
-    replayed = {
-        index: round_predictions(values[order], get_rounding_phase(index), 1)[np.argsort(order)]
-        for index, values in predictions.items()
-    }
-    np.testing.assert_array_equal(labels, aggregator.combine_round(replayed))
-
-
-@pytest.mark.slow
-def test_replay_follows_a_released_sdk_that_omits_a_finding(tmp_path):
-    with start_small_network(tmp_path, 1) as network:
-        predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
-        predictions[0][:, 1] = np.nan
-        network.upload_round(SITE_INDICES[1:], lambda index, _: predictions[index])
-        body = build_votes_body(predictions[0].astype(np.float16).T, vote_version=1)
-        with network.create_client() as client:
-            set_id = client.get_proxy_set().id
-            put_body(client, 1, set_id, body, {"Content-Type": get_media_type(body)})
-            labels = client.get_teacher(network.close_round(1), include_provisional=True).labels
-        secret = bytes.fromhex(read_secrets(network.cluster.get_node_directory(0)).cluster_secret)
-
-    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
-    aggregator.vote_versions[0] = 1
-    assert np.isfinite(labels).any()
-    replayed = aggregator.combine_round(predictions, include_provisional=True)
-    np.testing.assert_array_equal(labels, replayed)
-
-
-@pytest.mark.slow
 def test_replay_follows_an_addition_after_an_undone_update(tmp_path):
     settings = SETTINGS | {"aggregation.sample_image_count": 200}
     with start_small_network(tmp_path, 1, settings) as network:
@@ -208,9 +139,10 @@ def test_replay_follows_an_addition_after_an_undone_update(tmp_path):
         network.publish_round(change=lambda index, _: predictions[index][:300])
         for index, values in predictions.items():
             with network.create_client(index) as client:
-                client.accept_proxy_set(network.operator.get_proxy_set().id)
+                client.proxy_set_id = set_id = network.operator.get_proxy_set().id
                 client.upload_predictions(values)
         with network.create_client() as client:
+            client.proxy_set_id = set_id
             labels = client.get_teacher(network.close_round(2), include_provisional=True).labels
         secret = bytes.fromhex(read_secrets(network.cluster.get_node_directory(0)).cluster_secret)
 

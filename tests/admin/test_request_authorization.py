@@ -10,9 +10,9 @@ import pytest
 
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.cluster_key import PROOF_HEADER, create_proof, find_cluster_key
 from petrel.protocol.credentials import hash_token
-from petrel.protocol.privacy_events import read_privacy_events
+from petrel.protocol.operator.cluster_key import PROOF_HEADER, create_proof, find_cluster_key
+from petrel.protocol.recovery.privacy_events import read_privacy_events
 from tests.admin.operator_support import run_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_key_proofs import fetch_challenge

@@ -7,19 +7,19 @@ import click
 import pytest
 
 from petrel import PetrelError
-from petrel.client.endpoint import Endpoint
+from petrel.client.network.endpoint import Endpoint
+from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
-from petrel.client.transport import Transport
-from petrel.protocol.admin_messages import ClusterStatus
 from petrel.protocol.credentials import read_credentials
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
+from petrel.protocol.operator.status import ClusterStatus
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_node_commands import add_node
 from tests.expected_failures import expect_failure
-from tests.metadata.member_cluster import copy_sparse_file, delete_stamps
+from tests.metadata.member_cluster import copy_sparse_file, delete_reference_files
 
 
 def interrupt_command(*_):
@@ -86,8 +86,8 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("witness", ["backup", "cluster directory"])
-def test_restore_keeps_the_id_and_the_retired_endpoint_of_an_erased_node(tmp_path, witness):
+@pytest.mark.parametrize("source", ["backup", "cluster directory"])
+def test_restore_keeps_the_id_and_the_retired_endpoint_of_an_erased_node(tmp_path, source):
     with start_small_network(tmp_path, 1, spare_node_count=2) as network:
         cluster = network.cluster
         original_paths = set(cluster.directory.iterdir())
@@ -96,7 +96,7 @@ def test_restore_keeps_the_id_and_the_retired_endpoint_of_an_erased_node(tmp_pat
         run_operator_command(network, "node", "remove", 1)
         cluster.kill_node(1)
         shutil.rmtree(cluster.get_node_directory(1))
-        if witness == "backup":
+        if source == "backup":
             create_backup(network)
             for path in set(cluster.directory.glob("*.json")) - original_paths:
                 path.unlink()
@@ -138,7 +138,7 @@ def roll_back_past_node_move(network, tmp_path):
         cluster.kill_node(index)
     shutil.rmtree(node_path)
     (tmp_path / "snapshot").rename(node_path)
-    delete_stamps(node_path, cluster.get_data_directory(0))
+    delete_reference_files(node_path, cluster.get_data_directory(0))
     cluster.start_node(0)
     cluster.wait_until_ready([0])
 
@@ -172,12 +172,12 @@ def test_dry_run_sends_no_token_to_a_removed_node_that_it_does_not_name(tmp_path
         roll_back_past_node_move(network, tmp_path)
         removed_url, tokens = network.cluster.addresses[0].endpoint, set()
 
-        def create_endpoint(url, token, tls_context):
+        def create_endpoint(url, token, *arguments):
             if url == removed_url:
                 tokens.add(token)
-            return Endpoint(url, token, tls_context)
+            return Endpoint(url, token, *arguments)
 
-        monkeypatch.setattr("petrel.client.transport.Endpoint", create_endpoint)
+        monkeypatch.setattr("petrel.client.network.transport.Endpoint", create_endpoint)
         output = run_operator_command(
             network, "teacher", "acknowledge-fork", "--dry-run", exit_code=1
         )

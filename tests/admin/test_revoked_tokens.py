@@ -4,10 +4,10 @@ import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.metadata.administration import MAX_OPERATOR_COUNT
-from petrel.protocol.admin_messages import NewSite, SiteEnrolment
+from petrel.metadata.access.administration import MAX_OPERATOR_COUNT
 from petrel.protocol.credentials import hash_token
-from petrel.protocol.revoked_tokens import read_revoked_tokens
+from petrel.protocol.operator.sites import NewSite, SiteEnrolment
+from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command

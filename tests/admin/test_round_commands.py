@@ -75,7 +75,7 @@ def test_round_show_covers_open_published_and_archived_rounds(cluster, admin):
     published = run_json_command(admin, "round", "show", 3)
     assert published["missing_sites"] == [MISSING_SITE]
     assert published["inputs"]["site_indices"] == list(range(SITE_COUNT))
-    wait_until(lambda: cluster.operator.get_round(1).missing_sites is None)
+    wait_until(lambda: cluster.operator.get_round(1).enrolled_count is None)
     archived = run_json_command(admin, "round", "show", 1)
     assert (archived["teacher_version"], archived["upload_count"]) == (1, SITE_COUNT)
     assert "has not opened" in run_command(admin, "round", "show", 9, exit_code=1)
@@ -102,7 +102,7 @@ def test_privacy_report_follows_the_latest_manifest(cluster, admin):
 
 
 def test_audit_export_joins_the_archive_and_etcd(cluster, admin):
-    wait_until(lambda: cluster.operator.get_round(2).missing_sites is None)
+    wait_until(lambda: cluster.operator.get_round(2).enrolled_count is None)
     cluster.operator.add_operator("auditor", "read-only")
     actions = [
         json.loads(line)["action"] for line in run_command(admin, "audit", "export").splitlines()
@@ -135,6 +135,7 @@ def test_metrics_match_the_cluster_the_alerts_and_the_manual(cluster):
     assert not any("site-" in part for key in metrics for part in key)
     names = {key[0] for key in metrics if key[0].startswith("petrel_")}
     names |= {"petrel_teacher_auroc", "petrel_teacher_average_precision"}  # No reference labels.
+    names |= {"petrel_region_nodes", "petrel_region_loss_tolerated"}  # No regions.
     alerts, manual = (
         (REPOSITORY / p).read_text() for p in ("deploy/alerts.yml", "docs/monitoring.md")
     )
@@ -167,7 +168,8 @@ def test_renewal_and_declared_loss_bring_two_of_three_nodes_back(cluster, admin)
         cluster.kill_node(node_index)
     cluster.start_node(0)
     cluster.start_node(1)
-    wait_until(lambda: "declare-lost" in run_command(admin, "status", exit_code=1))
+    expected_status = "nodes [2] do not answer and may"
+    wait_until(lambda: expected_status in run_command(admin, "status", exit_code=1))
     output = run_command(admin, "node", "declare-lost", node_path, 2)
     assert "Declared lost: node 2." in output and "quorum" not in output
     cluster.wait_until_ready([0, 1])

@@ -2,7 +2,9 @@ import json
 from datetime import UTC, datetime
 
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import ClusterStatus, Fork, RoundReport
+from petrel.protocol.operator.rounds import RoundReport
+from petrel.protocol.operator.status import ClusterStatus
+from petrel.protocol.recovery.forks import Fork
 from tests.admin.operator_support import invoke_command, run_command
 
 

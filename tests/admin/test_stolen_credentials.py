@@ -12,19 +12,19 @@ from msgspec.structs import replace
 
 from petrel import Client
 from petrel.client.errors import ProblemError
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
 from petrel.client.verifier import DocumentVerifier
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.errors import UnavailableError, VerificationError
 from petrel.protocol.messages import RoundInfo
-from petrel.protocol.privacy_events import read_privacy_events
+from petrel.protocol.recovery.privacy_events import read_privacy_events
 from petrel.protocol.signatures import sign_document
 from petrel.rpc.client import call_once
-from petrel.server import methods
 from petrel.server.config import NodeDirectory, read_secrets
-from tests.admin.operator_support import run_command, run_json_command
+from petrel.server.methods.nodes import HAS_KEY_GENERATION
+from tests.admin.operator_support import run_command, run_json_command, scrape_metrics
 from tests.admin.recovery_support import create_backup, restore_backup
 from tests.admin.small_network import start_small_network
 from tests.server.raw_http import RawConnection
@@ -139,7 +139,7 @@ def test_new_peer_authority_excludes_a_leaked_node_directory_and_keeps_uploads(t
         node_path, admin_path = cluster.get_node_directory(1), cluster.admin_credentials_path
         shutil.copytree(node_path, leaked_path, ignore=shutil.ignore_patterns("data"))
         target = cluster.addresses[0], NodeDirectory(leaked_path).peer_certificates
-        assert asyncio.run(call_once(*target, methods.HAS_KEY_GENERATION, "")) is False
+        assert asyncio.run(call_once(*target, HAS_KEY_GENERATION, "")) is False
         for index in range(3):
             cluster.kill_node(index)
 
@@ -150,7 +150,7 @@ def test_new_peer_authority_excludes_a_leaked_node_directory_and_keeps_uploads(t
         cluster.wait_until_ready()
         shutil.copy(node_path / "peer-ca.crt", leaked_path)  # Only the nodes' check may refuse it.
         with pytest.raises(UnavailableError):
-            asyncio.run(call_once(*target, methods.HAS_KEY_GENERATION, ""))
+            asyncio.run(call_once(*target, HAS_KEY_GENERATION, ""))
         with pytest.raises(EtcdError):
             asyncio.run(read_etcd_revision(*target))
         with OperatorClient.from_credentials(admin_path, retry_seconds=60) as network.operator:
@@ -319,7 +319,7 @@ def test_metrics_need_a_confirmed_token(network):
     [etcd] = [child for child in children if child.name() == "etcd"]
     etcd.suspend()
     try:
-        with RawConnection(network.operator.credentials) as connection:
-            assert connection.send_request("GET /metrics")[0] == 503
+        names = {name for name, *_ in scrape_metrics(network.cluster, 0)}
+        assert names == {"petrel_node_ready", "petrel_node_absent", "petrel_node_awaited"}
     finally:
         etcd.resume()

@@ -1,5 +1,5 @@
 from petrel.cli.tier_forecast import forecast_tiers
-from petrel.protocol.admin_messages import FindingReport
+from petrel.protocol.operator.status import FindingReport
 
 
 def create_report(name, roster_size, quorum):

@@ -24,6 +24,7 @@ class RecordingLearner:
         return 1 / (1 + np.exp(-signal_logits - noise))
 
     def distill(self, teacher):
+        assert teacher.labels.shape == (len(teacher.image_ids), len(teacher.findings))
         self.versions.append(teacher.version)
         self._enter_method("distill")
 

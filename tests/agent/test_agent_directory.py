@@ -33,7 +33,7 @@ STOP_DURING_TRAINING = """
 RecordingLearner.distill = lambda self, teacher: os.kill(os.getpid(), signal.SIGSTOP)
 """
 WAIT_WITHOUT_TIMEOUT = """
-from petrel.client import teacher_wait
+from petrel.client.teachers import wait as teacher_wait
 from petrel.client.agent import loop
 loop.MAX_WAIT_SECONDS, teacher_wait.POLL_SECONDS = 3600, 1
 """
@@ -377,7 +377,7 @@ def test_agent_keeps_polling_for_the_acknowledgement_of_a_fork(tmp_path, request
 
 
 @pytest.mark.slow
-def test_learner_that_reorders_the_teachers_ids_predicts_in_the_accepted_order(network, site):
+def test_learner_that_reorders_the_teachers_ids_predicts_in_the_original_order(network, site):
     with (site.directory / "recording_learner.py").open("a") as file:
         file.write(SHUFFLE_DURING_TRAINING)
     site.start_agent()

@@ -10,15 +10,18 @@ from pathlib import Path
 
 import pytest
 
+from petrel.client.agent.provenance import verify_provenance
 from petrel.protocol.proxy_set import join_image_ids
 from tests.admin.disk_copies import (
     copy_disks,
     lose_every_disk,
     roll_back_disks,
+    roll_back_without_evidence,
     start_restored_nodes,
 )
 from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.task_network import TaskNetwork
 from tests.client.network import SiteShell
 
 LEARNER = "recording_learner:RecordingLearner"
@@ -123,21 +126,22 @@ def test_agents_continue_through_kills_an_outage_a_retraction_and_an_update(tmp_
         assert site.list_saved_models() == [[], [1], [1]]
         assert "poisoned" in site.read_log()
 
-    # A new proxy set with an added finding, which only one site accepts.
+    # A new proxy set with an added finding, which only one site scores.
     image_ids = [*(f"image-{index:07d}" for index in range(SHAPE[0])), "added"]
     findings = ["finding-00", "finding-01", "added"]
     update = operator.prepare_proxy_set_update(join_image_ids(image_ids), findings)
-    operator.update_proxy_set(update)
-    assert sites[0].shell.run_petrel("proxy-set", "accept").returncode == 0
+    option = f"--proxy-set-id={operator.update_proxy_set(update).id}"
+    sites[0].process.kill()
+    sites[0].start_agent("--retry-seconds=1", "--max-checkpoints=5", option)
     assert [publish_round() for _ in range(3)] == [5, 6, 7]
     wait_for_uploads(network, sites)
 
     for site in sites:
-        has_accepted = site is sites[0]
-        assert site.list_predictions()[-1]["shape"] == ([301, 3] if has_accepted else [300, 2])
+        has_new_set = site is sites[0]
+        assert site.list_predictions()[-1]["shape"] == ([301, 3] if has_new_set else [300, 2])
         health, report = site.read_json("health.json"), site.read_json("report.json")
         assert health["is_healthy"] and health["last_round"] == 7
-        assert any("proxy-set accept" in text for text in health["warnings"]) != has_accepted
+        assert any("--proxy-set-id" in text for text in health["warnings"]) != has_new_set
         assert (report["initial_score"], report["gain"]) == (-2, 2)
         assert json.loads((site.agent_directory / "best" / "model.json").read_text()) == [1, 5]
         assert site.list_saved_models() == [[], [1], [1, 5], [1, 5], [1, 5, 6], [1, 5, 6, 7]]
@@ -154,6 +158,23 @@ def train_for_one_round(network, site):
     version = network.close_round(number)
     assert site.process.wait(120) == 0
     return version
+
+
+@pytest.mark.slow
+def test_agent_takes_part_only_in_the_task_that_it_names(tmp_path, cleanup):
+    default = cleanup.enter_context(start_small_network(tmp_path, 1))
+    chest = cleanup.enter_context(TaskNetwork(default, "chest"))
+    site = AgentSite(tmp_path / "agent", default.credentials[0], cleanup)
+    site.shell.environment["PETREL_TASK"] = "chest"
+    site.agent_directory = site.directory / "state/tasks/chest/agent" / site.name
+
+    assert train_for_one_round(chest, site) == 1
+
+    assert default.operator.get_round(1).upload_count == 0
+    assert verify_provenance(site.agent_directory / "best", None)[0].origin.task == "chest"
+    site.start_agent("--task=default", f"--agent-directory={site.agent_directory}")
+    assert site.process.wait(120) != 0
+    assert "belongs to the task chest" in site.read_log()
 
 
 def test_restore_drops_the_checkpoints_of_lost_versions(tmp_path, cleanup):
@@ -183,7 +204,7 @@ def test_reused_number_is_dropped_only_once_the_fork_is_acknowledged(tmp_path, c
     train_for_one_round(network, site)
     copy_disks(network.cluster)
     assert train_for_one_round(network, site) == 2
-    roll_back_disks(network.cluster)
+    roll_back_without_evidence(network)
     assert network.publish_round(range(1, 8)) == 2
 
     site.start_agent()
@@ -194,6 +215,21 @@ def test_reused_number_is_dropped_only_once_the_fork_is_acknowledged(tmp_path, c
 
     assert [call["versions"] for call in site.list_predictions()] == [[], [1], [1]]
     assert site.list_saved_models() == [[], [1], [1]]
+
+
+@pytest.mark.slow
+def test_waiting_agent_reveals_its_lost_receipt_and_votes_again(tmp_path, cleanup):
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "agent", network.credentials[0], cleanup)
+    copy_disks(network.cluster)
+    site.start_agent()
+    wait_until(lambda: "The upload is saved" in site.read_log())
+
+    roll_back_disks(network.cluster)
+
+    assert wait_until(lambda: network.operator.get_status().fork).receipt.round == 1
+    wait_for_uploads(network, [site])
+    assert "counts in no version" in site.read_log()
 
 
 @pytest.fixture(scope="module")

@@ -78,6 +78,7 @@ def test_unknown_outcome_without_receipts_ends_with_an_upload_to_a_named_round(o
         with pytest.raises(OutcomeUnknownError, match="lost"):
             client.upload_predictions(scores)
         number = ordered.get_round_number()
+        client.proxy_set_id = client.get_proxy_set().id
         assert client.upload_predictions(scores, round_number=number).round == number
 
 

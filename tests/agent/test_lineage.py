@@ -97,6 +97,35 @@ def test_retractions_that_the_manifest_no_longer_lists_are_assumed():
     assert apply_retractions(informed, retractions[1:]).versions == [1, 2]
 
 
+def select_best(*evaluations, max_count=8):
+    """Each evaluation is a score, and the deviation of its two resamples from that score."""
+    lineage = Lineage()
+    for version, (score, deviation) in enumerate(evaluations):
+        resampled = [] if deviation is None else [score - deviation, score + deviation]
+        manifest = create_manifest(version) if version else None
+        lineage = add_checkpoint(lineage, manifest, score, max_count, resampled)
+    return lineage.best.number
+
+
+def test_latest_checkpoint_is_best_unless_it_is_significantly_worse():
+    assert select_best((0.80, 0.10), (0.78, 0.12)) == 1
+    # The errors are as large, but common to both models.
+    assert select_best((0.80, 0.10), (0.78, 0.101)) == 0
+    assert select_best((0.80, 0.10), (0.78, 0.12), (0.50, 0.12)) == 1
+
+
+def test_plain_scores_select_the_highest_and_of_equal_ones_the_latest():
+    assert select_best((0.80, None), (0.78, None)) == 0
+    assert select_best((0.80, None), (0.78, 0.3)) == 0
+    assert select_best((0.0, None), (0.0, None), (0.0, None)) == 2
+
+
+@pytest.mark.parametrize("max_count", [3, 8])
+def test_insignificant_steps_do_not_add_up_to_a_significant_decline(max_count):
+    decline = [(0.8 - 0.01 * step, 0.12) for step in range(1, 30)]
+    assert select_best((0.6, 0.1), (0.8, 0.1), *decline, max_count=max_count) == 5
+
+
 class CrashError(BaseException):
     pass
 

@@ -68,7 +68,7 @@ def create_statistics(
     step=64,
     precision=1,
     priors=None,
-    is_in_family=False,
+    is_in_correlated_group=False,
     outlier_step=0,
     stride=3,
 ):
@@ -82,7 +82,9 @@ def create_statistics(
     sites["max_shift"] = np.inf
     sites["category"][sites["weight"] == 0] = Category.UNCORRELATED
     sites["prior"] = weights if priors is None else priors
-    sites["group"] = np.where(is_excluded, Group.CONCENTRATED, Group.FAMILY * is_in_family)
+    sites["group"] = np.where(
+        is_excluded, Group.CONCENTRATED, Group.CORRELATED * is_in_correlated_group
+    )
     window = Window(window_width // 3, window_width - window_width // 3)
     return SiteStatistics(
         sites, [FindingParameters(window, step, precision, outlier_step, stride)] * sites.shape[1]

@@ -8,8 +8,10 @@ from petrel.aggregation import Aggregator
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.test_accuracy_limits import combine_logits
 from tests.aggregation.vote_histories import find_wrong_labels
+from tests.expected_failures import expect_failure
 
 KEPT_COUNT = 4000
+SMALL_OFFSET = pytest.param(400, 35, 1, marks=expect_failure("the votes have a single mode"))
 
 
 def create_grown_aggregator(logits):
@@ -65,3 +67,24 @@ def test_colluders_who_outnumber_the_other_voters_of_an_image_get_none_of_them_l
         combine_logits(aggregator, logits)
 
     assert {site for site, _ in aggregator.excluded_until} <= set(range(15))
+
+
+@pytest.mark.parametrize(
+    ("added_count", "voter_count", "offset"),
+    [(200, 35, 3), (400, 35, 3), (1500, 35, 3), SMALL_OFFSET, (400, 50, 3)],
+)
+def test_attack_on_all_added_images_has_at_most_half_of_its_effect_on_a_median(
+    added_count, voter_count, offset
+):
+    rng, image_count = np.random.default_rng(0), KEPT_COUNT + added_count
+    logits = np.stack([rng.normal(rng.normal(-4, 1.5, image_count), 0.7, (100, image_count))] * 2)
+    logits[:, voter_count:, KEPT_COUNT:] = np.nan
+    logits[1, :15, KEPT_COUNT:] += offset
+
+    labels = [combine_logits(create_grown_aggregator(each), each) for each in logits]
+
+    shifts, median_shifts = np.diff([labels, np.nanmedian(logits, axis=1)], axis=1)[
+        :, 0, KEPT_COUNT:
+    ]
+    assert np.isfinite(labels[0]).mean() > 0.99
+    assert np.nanmean(shifts) / median_shifts.mean() <= 0.5

@@ -30,7 +30,7 @@ from tests.aggregation.synthetic_votes import (
 
 
 def analyze_codes(inputs, codes, **fields):
-    sample = FindingSample(codes, np.zeros(codes.shape[1], np.uint16), **fields)
+    sample = FindingSample(codes, np.zeros(codes.shape[1], np.uint32), **fields)
     return merge_analyses(inputs, [analyze_finding(SECRET, inputs, 1, 0, sample)])
 
 
@@ -144,7 +144,7 @@ def test_colluders_lose_weight_for_pushing_only_the_images_that_matter_least():
     assert compute_weight_share(statistics, slice(90)) < 0.5
 
 
-def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
+def test_correlated_group_that_is_larger_than_the_fault_budget_keeps_its_weight():
     _, logits = generate_logits(600, 2000)
     logits[:200] += np.random.default_rng(1).normal(0, 0.5, 2000)
 
@@ -504,7 +504,9 @@ def test_result_does_not_depend_on_the_order_of_summation():
 def test_block_inverse_equals_the_direct_inverse(size):
     matrix = np.atleast_2d(np.corrcoef(generate_logits(size, 500)[1])) + size / 75 * np.eye(size)
 
-    np.testing.assert_allclose(_invert_positive_definite(matrix), np.linalg.inv(matrix), atol=1e-12)
+    np.testing.assert_allclose(
+        _invert_positive_definite(matrix.copy()), np.linalg.inv(matrix), atol=1e-12
+    )
 
 
 def test_statistics_of_format_1_still_give_their_categories():

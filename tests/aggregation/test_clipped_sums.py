@@ -3,7 +3,13 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation.clipped_sums import VARIANTS, Voters, compute_clipped_sums, unpack_votes
+from petrel.aggregation.clipped_sums import (
+    VARIANTS,
+    Voters,
+    compute_clipped_sums,
+    sum_in_two_windows,
+    unpack_votes,
+)
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 
 
@@ -56,6 +62,27 @@ def test_kernel_equals_numpy_on_4_bit_votes(variant, max_weight, site_count, ima
     assert np.array_equal(actual, compute_expected_sums(votes, tables, weights, *bounds))
     expected_codes = np.take_along_axis(tables, votes, axis=1)
     assert np.array_equal(unpack_votes(pairs, tables, image_count), expected_codes)
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+@pytest.mark.parametrize("table_size", [16, 256])
+@pytest.mark.parametrize("width", [0, 2, 15, 16, 51, 127, 128])
+def test_byte_sums_do_not_overflow_in_one_or_two_windows(variant, table_size, width):
+    rng = np.random.default_rng(width)
+    votes = rng.integers(0, table_size, (300, 4300), np.uint8)
+    tables = rng.integers(0, 300, (300, table_size)).clip(max=NAN_CODE).astype(np.uint8)
+    stored = votes if table_size == 256 else votes[:, ::2] | votes[:, 1::2] << 4
+    weights, lower = rng.integers(0, 4, 300), rng.integers(0, NAN_CODE - width, (2, 4300), np.uint8)
+    arguments = stored, tables, Voters.from_weights(weights)
+    expected = np.array(
+        [compute_expected_sums(votes, tables, weights, x, x + width) for x in lower]
+    )
+
+    fields = compute_clipped_sums(*arguments, lower[0], lower[0] + width, variant)
+    sums = sum_in_two_windows(*arguments, lower, lower + width, variant)
+
+    assert np.array_equal(fields, expected[0])
+    assert np.array_equal(sums, expected[:, 0])
 
 
 @pytest.mark.parametrize("variant", VARIANTS)

@@ -59,6 +59,12 @@ def test_scan_also_excludes_colluders_outside_its_panel():
     assert find_exclusions(attack_images(TARGETS, 700, 105)) == {(i, 0) for i in range(105)}
 
 
+def test_scan_finds_colluders_in_a_selection_that_exceeds_the_memory_of_the_search(monkeypatch):
+    monkeypatch.setattr(selection, "MAX_SEARCHED_VOTE_COUNT", 200 * 700)
+
+    assert find_exclusions(attack_images(TARGETS, 700, 105)) == {(i, 0) for i in range(105)}
+
+
 def test_scan_excludes_colluders_that_mask_a_small_shift_with_noise():
     signal, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
     logits[:BAD_COUNT] = np.random.default_rng(1).normal(signal, 0.8, (BAD_COUNT, IMAGE_COUNT))

@@ -27,11 +27,19 @@ def test_fault_budget_without_rosters_is_the_exact_fraction_rounded_up(site_coun
     assert aggregation.compute_fault_budgets(np.ones((site_count, 1), bool), DEFAULTS) == [expected]
 
 
-def test_samples_differ_by_round_and_stay_in_one_secret_pool():
+def test_sample_is_the_whole_pool_up_to_a_limit():
+    pool = aggregation.select_pool_indices(SECRET, 1_000_000, DEFAULTS)
+
+    assert np.array_equal(aggregation.select_sample_indices(SECRET, 1, 1_000_000, DEFAULTS), pool)
+    assert len(aggregation.select_sample_indices(SECRET, 1, 2_000_000, DEFAULTS)) == 16_384
+
+
+def test_samples_of_algorithm_version_5_differ_by_round_and_stay_in_one_secret_pool():
     pool = aggregation.select_pool_indices(SECRET, 1_000_000, DEFAULTS)
     other_pool = aggregation.select_pool_indices(bytes(32), 1_000_000, DEFAULTS)
     first, second = (
-        aggregation.select_sample_indices(SECRET, number, 1_000_000, DEFAULTS) for number in (1, 2)
+        aggregation.select_sample_indices(SECRET, number, 1_000_000, DEFAULTS, 5)
+        for number in (1, 2)
     )
 
     assert len(set(pool)) == 10_000
@@ -79,3 +87,10 @@ def test_trusted_label_needs_a_wider_majority_without_a_roster(
     permitted_count, fault_budget, expected
 ):
     assert get_trusted_vote_count(permitted_count, fault_budget, DEFAULTS) == expected
+
+
+def test_fault_budgets_of_a_national_network_are_hypergeometric_quantiles():
+    member_counts = np.arange(600, 6000, 600)
+    rosters = np.arange(6000)[:, None] < member_counts
+    budgets = aggregation.compute_fault_budgets(rosters, DEFAULTS)
+    assert budgets == hypergeom.ppf(0.99, 6000, 900, member_counts).tolist()

@@ -9,9 +9,16 @@ from hypothesis import strategies as st
 from load_suite.check import release_images
 
 from petrel.aggregation import combine_shard, get_teacher_codes
-from petrel.aggregation.release import Tile
-from petrel.aggregation.state import Tier, convert_version_2_state, get_centers, update_state
+from petrel.aggregation.cell_windows import MAX_WIDENED_RADIUS, WIDTH_FACTORS, Radii
+from petrel.aggregation.state import (
+    Tier,
+    convert_version_2_state,
+    get_centers,
+    get_run_lengths,
+    update_state,
+)
 from petrel.aggregation.statistics import MAX_WEIGHT
+from petrel.aggregation.tile import Tile
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
@@ -26,7 +33,7 @@ PROPERTY = settings(max_examples=40, deadline=None, derandomize=True)
 def release(votes, parent_state=None, statistics=None, **overrides):
     site_count, finding_count, image_count = votes.shape
     if parent_state is None:
-        parent_state = np.zeros((image_count, finding_count), np.uint16)
+        parent_state = np.zeros((image_count, finding_count), np.uint32)
     statistics = statistics or create_statistics(np.full(votes.shape[:2], MAX_WEIGHT))
     inputs = create_inputs(site_count, finding_count, **overrides)
     pairs, levels, _ = store_votes(votes)
@@ -64,7 +71,7 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
     rng = np.random.default_rng(seed)
     shape = (int(rng.choice([12, 150, 700])), 3, 40)
     inputs = create_inputs(*shape[:2], min_contributors=5, noise_sigma_logits=sigma)
-    state = np.zeros((40, 3), np.uint16)
+    state = np.zeros((40, 3), np.uint32)
     for round_number, precision in enumerate((8, 8, 1, 1, 1), start=1):
         inputs = replace(inputs, round_number=round_number)
         weights, is_excluded = (
@@ -78,14 +85,13 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             step=step,
             precision=precision,
             priors=np.minimum(3 * weights, MAX_WEIGHT),
-            is_in_family=rng.random(shape[:2]) < rng.uniform(0, 0.6, 3),
+            is_in_correlated_group=rng.random(shape[:2]) < rng.uniform(0, 0.6, 3),
             outlier_step=int(rng.integers(214)),
             stride=int(rng.integers(1, 4)),
         )
         miscalibrate_sites(rng, statistics)
-        versions = np.where(rng.random(3 * shape[0]) < rng.random(), 1, 2)
         codes = generate_votes(rng, shape).reshape(-1, 40)
-        rows = FOUR_BIT_FORMAT.encode_block(codes, versions=versions)
+        rows = FOUR_BIT_FORMAT.encode_block(codes)
         rows = rows.reshape(*shape[:2], -1)
         parts = [FOUR_BIT_FORMAT.extract_votes(rows, np.arange(40))]
         votes, levels = FOUR_BIT_FORMAT.read_tile(rows)
@@ -103,14 +109,16 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
     rng = np.random.default_rng(seed)
     votes = generate_votes(rng, (200, 1, 300))
     weights = np.where(np.arange(200) < 30, MAX_WEIGHT, rng.random(200) < 0.8)[:, None]
-    is_in_family = (np.arange(200)[:, None] >= 30) & (rng.random((200, 1)) < rng.choice([0, 0.4]))
+    is_in_correlated_group = (np.arange(200)[:, None] >= 30) & (
+        rng.random((200, 1)) < rng.choice([0, 0.4])
+    )
     statistics = create_statistics(
-        weights, False, width, step, is_in_family=is_in_family, outlier_step=213
+        weights, False, width, step, is_in_correlated_group=is_in_correlated_group, outlier_step=213
     )
     honest = np.ma.masked_equal(
         store_votes(votes).codes[30:, 0][weights[30:, 0] > 0], NAN_CODE
     ).astype(int)
-    state = None
+    state, limits = None, np.full(300, 2 * width + 2)
     for _ in range(12):
         votes[:30] = rng.choice([0, MAX_CODE, MAX_CODE, MAX_CODE, NAN_CODE], 300)
         state = release(votes, state, statistics, **NOISELESS)
@@ -119,7 +127,9 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
         is_trusted = codes != NAN_CODE
         distances = np.maximum(honest.min(axis=0) - codes, codes - honest.max(axis=0))
         assert is_trusted.mean() > 0.2
-        assert distances[is_trusted].max() <= 2 * width + 2
+        assert (distances - limits)[is_trusted].max() <= 0
+        is_widened = WIDTH_FACTORS[np.abs(get_run_lengths(state)[:, 0])] > 1
+        limits[is_widened] = 2 * max(width, MAX_WIDENED_RADIUS) + 2
 
 
 @pytest.mark.parametrize("honest_weight", [1, 8, MAX_WEIGHT])
@@ -140,11 +150,13 @@ def test_faulty_sites_cannot_hold_a_trusted_label_where_the_honest_votes_were(
 
 @PROPERTY
 @given(SEEDS, st.integers(3, 192))
-def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
+def test_one_vote_changes_a_residual_sum_by_at_most_the_sensitivity(seed, width):
     rng = np.random.default_rng(seed)
     votes, weights = generate_votes(rng, (60, 1, 2000)), rng.choice([1, 5, MAX_WEIGHT], (60, 1))
-    is_excluded, is_in_family = rng.random((2, 60, 1)) < 0.3
-    statistics = create_statistics(weights, is_excluded, width, is_in_family=is_in_family)
+    is_excluded, is_in_correlated_group = rng.random((2, 60, 1)) < 0.3
+    statistics = create_statistics(
+        weights, is_excluded, width, is_in_correlated_group=is_in_correlated_group
+    )
     miscalibrate_sites(rng, statistics)
     centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)
     results = []
@@ -153,7 +165,9 @@ def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
         pairs, levels, _ = store_votes(votes)
         tile = Tile.from_votes(create_inputs(60, min_contributors=5), statistics, pairs, levels)
         results.append(
-            tile.compute_pulls(centers, [statistics.findings[0].window], statistics.voters)
+            tile.sum_residuals(
+                centers, Radii.from_windows([statistics.findings[0].window]), statistics.voters
+            )
         )
 
     assert np.abs(results[0].sums - results[1].sums).max() <= MAX_WEIGHT * width
@@ -238,7 +252,7 @@ def test_update_has_a_deadband_and_is_clipped_to_the_window(code, expected):
 def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code, stride):
     centers = np.arange(8 * MAX_CODE + 1, dtype=np.int32)
     tiers, is_exact = np.full(len(centers), Tier.TRUSTED, np.uint8), np.ones(len(centers), bool)
-    parent = update_state(0 * centers.astype("u2"), 0 * centers + 8 * parent_code, tiers, is_exact)
+    parent = update_state(0 * centers.astype("u4"), 0 * centers + 8 * parent_code, tiers, is_exact)
     state = update_state(parent, centers, tiers, ~is_exact, stride)
     codes = get_teacher_codes(state).astype(int)
     assert np.array_equal(get_centers(state), centers)
@@ -246,17 +260,17 @@ def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code, stride
     assert (((codes - parent_code) % stride == 0) | np.isin(codes, (0, MAX_CODE))).all()
 
 
-@pytest.mark.parametrize("family_size", [0, 250])
-def test_limited_sites_keep_their_votes_except_where_they_move_together(family_size):
-    """With the families, a joint limit would cover a majority."""
+@pytest.mark.parametrize("group_size", [0, 250])
+def test_limited_sites_keep_their_votes_except_where_they_move_together(group_size):
+    """With the correlated groups, a joint limit would cover a majority."""
     votes = np.random.default_rng(0).normal(100, 12, (600, 1, 2000)).astype(np.uint8)
     weights, is_member = np.full((600, 1), MAX_WEIGHT), np.arange(600)[:, None] < 90
     clean = get_centers(release(votes, **NOISELESS))
     is_target = ~np.isin(np.arange(2000), list_range_indices(2000)) & (np.arange(2000) < 1000)
     votes[:90, :, is_target] = MAX_CODE
 
-    is_in_family = np.arange(600)[:, None] >= 600 - family_size
-    limited = create_statistics(weights, is_member, is_in_family=is_in_family)
+    is_in_correlated_group = np.arange(600)[:, None] >= 600 - group_size
+    limited = create_statistics(weights, is_member, is_in_correlated_group=is_in_correlated_group)
 
     counted, excluded = (
         (get_centers(release(votes, None, statistics, **NOISELESS)) - clean) / 8
@@ -289,7 +303,7 @@ def test_8_bit_votes_of_an_earlier_release_give_the_state_of_the_equal_4_bit_vot
     votes = generate_votes(np.random.default_rng(4), (260, 3, 200))
     arguments = create_inputs(260, 3), create_statistics(np.full((260, 3), MAX_WEIGHT)), NOISE_KEY
 
-    state = combine_shard(*arguments, 0, store_votes(votes).codes, np.zeros((200, 3), np.uint16))
+    state = combine_shard(*arguments, 0, store_votes(votes).codes, np.zeros((200, 3), np.uint32))
 
     assert np.array_equal(state, release(votes))
 
@@ -305,3 +319,18 @@ def test_every_state_of_version_2_keeps_its_code_and_its_average():
     assert np.array_equal(get_teacher_codes(state, include_provisional=True), expected_codes)
     assert np.array_equal(get_centers(state), averages // 2)
     assert not convert_version_2_state(np.zeros(1, np.uint16)).any()
+
+
+def test_ranges_of_findings_give_the_state_of_the_whole_shard():
+    rng = np.random.default_rng(0)
+    statistics = create_statistics(rng.choice([0, 5, MAX_WEIGHT], (60, 5)))
+    inputs, state = create_inputs(60, 5, min_contributors=5), np.zeros((300, 5), np.uint32)
+    for _ in range(2):
+        pairs, levels, _ = store_votes(generate_votes(rng, (60, 5, 300)))
+        arguments = inputs, statistics, NOISE_KEY, 600
+        parts = [
+            combine_shard(*arguments, pairs[:, part], state[:, part], levels[:, part], part.start)
+            for part in (slice(0, 2), slice(2, 3), slice(3, 5))
+        ]
+        state = combine_shard(*arguments, pairs, state, levels)
+        assert state.any() and np.array_equal(np.hstack(parts), state)

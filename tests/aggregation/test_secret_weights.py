@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation.secret_weights import MUTED_FACTOR, draw_secret_factors
+from petrel.aggregation.secret_weights import DOWNWEIGHTED_FACTOR, draw_secret_factors
 from tests.aggregation.synthetic_votes import SECRET
 
 
@@ -12,19 +12,19 @@ def draw_factors(round_number, site_count=600, secret=SECRET):
 @pytest.mark.parametrize(
     ("site_count", "expected_count"), [(1, 0), (5, 0), (12, 2), (40, 20), (200, 33), (600, 75)]
 )
-def test_a_fixed_number_of_sites_is_muted(site_count, expected_count):
-    expected = [MUTED_FACTOR] * expected_count + [1] * (site_count - expected_count)
+def test_a_fixed_number_of_sites_is_downweighted(site_count, expected_count):
+    expected = [DOWNWEIGHTED_FACTOR] * expected_count + [1] * (site_count - expected_count)
     assert all(sorted(draw_factors(number, site_count)) == expected for number in range(20))
 
 
-def test_muted_sites_depend_on_the_secret():
+def test_downweighted_sites_depend_on_the_secret():
     assert abs(np.corrcoef(draw_factors(7), draw_factors(7, secret=bytes(32)))[0, 1]) < 0.15
 
 
-def test_smaller_roster_mutes_its_members_that_a_larger_one_mutes():
-    is_muted = draw_factors(7)[::5] < 1
-    assert is_muted.any()
-    assert (draw_secret_factors(SECRET, 7, list(range(0, 600, 5)))[is_muted] < 1).all()
+def test_smaller_roster_downweights_its_members_that_a_larger_one_downweights():
+    is_downweighted = draw_factors(7)[::5] < 1
+    assert is_downweighted.any()
+    assert (draw_secret_factors(SECRET, 7, list(range(0, 600, 5)))[is_downweighted] < 1).all()
 
 
 def test_every_site_has_a_similar_weight_in_the_long_run():

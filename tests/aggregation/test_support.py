@@ -5,11 +5,19 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from load_suite.check import release_images
+from scipy.stats import norm
 
-from petrel.aggregation import choose_network_settings, combine_shard, get_teacher_codes, release
+from petrel.aggregation import (
+    choose_network_settings,
+    combine_shard,
+    get_teacher_codes,
+    release,
+    support,
+)
 from petrel.aggregation.release import MAX_STEP
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.protocol.noise_schedule import SIGMA
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 
@@ -37,7 +45,7 @@ def release_rounds(inputs, votes_by_round, honest_count=0, honest_weight=MAX_WEI
     statistics = create_statistics(
         weights, window_width=WIDTH, step=step, priors=MAX_WEIGHT, outlier_step=MAX_STEP
     )
-    state = np.zeros((IMAGE_COUNT, 1), np.uint16)
+    state = np.zeros((IMAGE_COUNT, 1), np.uint32)
     for round_number, votes in enumerate(votes_by_round, start=1):
         inputs = replace(inputs, round_number=round_number)
         key, (pairs, levels, _) = bytes([round_number]) * 32, store_votes(votes)
@@ -88,45 +96,53 @@ def test_agreeing_votes_at_the_quorum_are_trusted(vote_count, min_first_share):
     assert shares[-1] >= 0.995
 
 
-def test_cell_that_failed_the_test_is_trusted_once_it_has_the_safe_vote_count():
+def test_cell_that_failed_the_test_is_trusted_once_it_has_reached_the_votes():
     inputs = create_roster_inputs(600)
-    votes = [generate_split_votes(inputs, *counts) for counts in [(17, 15), (54, 0)]]
+    votes = [generate_split_votes(inputs, *counts) for counts in [(17, 15)] + [(54, 0)] * 50]
 
-    attacked, recovered = release_rounds(inputs, votes)
+    versions = np.array(list(release_rounds(inputs, votes)))
 
-    assert (attacked == NAN_CODE).mean() > 0.95
-    assert np.abs(recovered - HONEST_CODE)[attacked == NAN_CODE].max() <= WIDTH
+    assert (versions[0] == NAN_CODE).mean() > 0.95
+    assert (versions[-1] != NAN_CODE).all()
+    assert np.abs(versions - HONEST_CODE)[versions != NAN_CODE].max() <= 2 * WIDTH + 2
 
 
-def test_tested_cell_has_the_same_privacy_loss_as_any_other(monkeypatch):
-    """Hold the releases fixed, change one vote, and add up the squared changes of the pulls."""
+@pytest.mark.parametrize(
+    ("first_honest_count", "expected_pass_counts"), [(17, [13, 1, 1, 1]), (15, [10, 10, 1, 1])]
+)
+def test_tested_cell_costs_at_most_two_first_releases(
+    monkeypatch, first_honest_count, expected_pass_counts
+):
+    """Hold the releases fixed, change one vote, and add up the squared changes of the residuals."""
     inputs, add_noise = create_roster_inputs(600), release._Mechanism.add_noise
-    votes = generate_split_votes(inputs, 17, 15)
-    recorded, losses = [], {1: 0, 2: 0, 3: 0}
+    votes = np.array(
+        [generate_split_votes(inputs, n, 15) for n in (first_honest_count, 17, 17, 45)]
+    )
+    recorded, losses = [], {1: 0, 2: 0, 3: 0, 4: 0}
 
-    def record_pass(mechanism, pulls, *arguments):
-        recorded.append(pulls)
-        return add_noise(mechanism, pulls, *arguments)
+    def record_pass(mechanism, residuals, *arguments):
+        recorded.append(residuals)
+        return add_noise(mechanism, residuals, *arguments)
 
-    def replay_pass(mechanism, pulls, pass_index, *arguments):
+    def replay_pass(mechanism, residuals, pass_index, *arguments):
         original, round_number = recorded.pop(0), mechanism.noise_key[0]
         # A first release discards the update's pass.
-        if (round_number, pass_index) != (1, 0):
-            losses[round_number] += ((pulls.sums - original.sums) / pulls.max_changes) ** 2
+        if pass_index > 0 or expected_pass_counts[round_number - 1] == 1:
+            losses[round_number] += ((residuals.sums - original.sums) / residuals.max_changes) ** 2
         return add_noise(mechanism, original, pass_index, *arguments)
 
     for code, function in [(0, record_pass), (MAX_CODE, replay_pass)]:
-        votes[0] = code
+        votes[:, 0] = code
         monkeypatch.setattr(release._Mechanism, "add_noise", function)
-        list(release_rounds(inputs, [votes] * 3))
+        list(release_rounds(inputs, votes))
 
-    assert [loss.max() for loss in losses.values()] == [10, 1, 1]
+    assert [loss.max() for loss in losses.values()] == expected_pass_counts
 
 
 def test_first_test_and_retests_equal_the_reference():
     inputs, rng = create_roster_inputs(600), np.random.default_rng(0)
     statistics = create_statistics(rng.integers(1, MAX_WEIGHT + 1, (60, 1)), window_width=WIDTH)
-    images, state = np.arange(400), np.zeros((400, 1), np.uint16)
+    images, state = np.arange(400), np.zeros((400, 1), np.uint32)
     for round_number in range(1, 7):
         inputs, key = replace(inputs, round_number=round_number), bytes([round_number]) * 32
         codes = rng.normal(120, np.linspace(1, 40, 400), (60, 400)).clip(0, MAX_CODE)
@@ -139,3 +155,15 @@ def test_first_test_and_retests_equal_the_reference():
         state = combine_shard(inputs, statistics, key, 0, votes, state, levels)
 
         assert np.array_equal(state, expected)
+
+
+def test_noise_alone_passes_under_2_in_a_million_tests():
+    released = np.arange(-8 * SIGMA, 8 * SIGMA)
+    probabilities, size = norm.pdf(released, scale=SIGMA), support.PASSING_EVIDENCE + 1
+    transitions = [
+        np.bincount(support.add_evidence(np.array(evidence), released), probabilities, size)
+        for evidence in range(size)
+    ]
+
+    for test_count in (1, 4, 8760):
+        assert np.linalg.matrix_power(transitions, test_count)[0, -1] < 2e-6 * test_count

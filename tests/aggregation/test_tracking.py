@@ -71,6 +71,8 @@ def combine_rounds(aggregator, consensus, deviation, round_count):
 def test_teacher_follows_a_change_of_all_images_without_overshoot(deviation, change):
     aggregator = Aggregator(100, 2000, 1, settings=SETTINGS, secret=SECRET)
     consensus = np.random.default_rng(0).uniform(-6, -1, 2000)
+    # The votes rise after this round, which ends the level correction.
+    combine_rounds(aggregator, consensus - deviation / 4, deviation, 1)
     before = combine_rounds(aggregator, consensus, deviation, 4)[-1]
 
     after = combine_rounds(aggregator, consensus + change, deviation, 12)

@@ -1,6 +1,6 @@
 import pytest
 
-from petrel.client import transport
+from petrel.client.network import transport
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.interceptor import Interceptor
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, SiteShell

@@ -45,7 +45,9 @@ class Network:
         self.directory = directory
         self._counter = itertools.count()
         self.add_site()
-        self._voters = [Client(self.add_site(), state_directory=directory / "voters") for _ in "ab"]
+        self.proxy_set_id = cluster.operator.get_proxy_set().id
+        options = {"state_directory": directory / "voters", "proxy_set_id": self.proxy_set_id}
+        self._voters = [Client(self.add_site(), **options) for _ in "ab"]
 
     def add_site(self):
         return self.cluster.add_sites([f"site-{next(self._counter)}"])[0]

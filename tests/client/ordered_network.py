@@ -8,7 +8,7 @@ import numpy as np
 
 from petrel import Client
 from petrel.client.predictions import load_predictions
-from petrel.client.upload import build_body
+from petrel.client.uploads.upload import build_body
 from petrel.protocol.proxy_set import join_image_ids
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import create_predictions, run_command
@@ -95,26 +95,30 @@ class OrderedNetwork:
         start_restored_nodes(self.network)
         self.operator.confirm_recovery()
 
-    def check_upload(self, site, machine, scored_set):
-        """Upload an array in the order of `scored_set`; check the cell of every score."""
+    def check_upload(self, site, machine, scored_set, form="named"):
+        """Upload a table, or a named or unnamed array; check the cell of every score."""
         seed = next(self._counter)
         with self.create_client(site, machine) as client:
             scores = self.create_scores(scored_set, seed)
-            receipt = client.upload_predictions(scores, should_validate=False)
+            if form == "table":
+                columns = dict(zip(scored_set.findings, scores.T, strict=True))
+                scores = {"image_id": scored_set.image_ids, **columns}
+            set_id = scored_set.id if form == "named" else None
+            receipt = client.upload_predictions(scores, proxy_set_id=set_id, should_validate=False)
             sent_set = client.get_proxy_set(receipt.proxy_set)
             expected = load_predictions(self.create_scores(sent_set, seed), sent_set)
-            bodies = [build_body(expected, client.get_site(), set(), b) for b in (False, True)]
+            bodies = [build_body(expected, client.get_site(), b) for b in (False, True)]
         digests = [hashlib.sha256(body).hexdigest() for body in bodies]
         assert receipt.sha256 in digests, "scores are in other cells"
 
     def check_download(self, site, machine, expected_set):
         """Check the cell of every label of the latest teacher."""
         with self.create_client(site, machine) as client:
-            teacher = client.get_latest_teacher()
-            own = client.get_teacher(teacher.version)
-        expected = select_cells(own.codes, own.image_ids, own.findings, expected_set)
+            teacher = client.get_latest_teacher(proxy_set_id=expected_set.id)
+            own = client.get_teacher(teacher.version, proxy_set_id=teacher.manifest.proxy_set)
+        expected = select_cells(own.labels, own.image_ids, own.findings, expected_set)
         assert np.isfinite(own.labels).all()
-        assert np.array_equal(teacher.codes, expected), "labels are in other cells"
+        assert np.array_equal(teacher.labels, expected), "labels are in other cells"
 
 
 @contextmanager

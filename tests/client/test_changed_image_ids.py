@@ -50,10 +50,11 @@ def test_labels_are_read_only_by_id_after_a_change(client, tmp_path, change):
     assert (tmp_path / "labels.csv").read_bytes() == (tmp_path / "expected.csv").read_bytes()
 
 
-def test_shuffle_after_the_first_epoch_is_detected(client):
+@pytest.mark.parametrize("change", CHANGES)
+def test_change_after_the_first_epoch_is_detected(client, change):
     teacher = client.get_latest_teacher()
     expected = teacher.labels
-    random.Random(0).shuffle(teacher.image_ids)
+    change(teacher.image_ids)
     with pytest.raises(ArrayOrderError, match="changed in place"):
         teacher.labels[0]
     teacher.image_ids[:] = IMAGE_IDS
@@ -87,18 +88,18 @@ def test_retry_of_an_unknown_outcome_is_not_refused_after_a_change(ordered):
         assert client.upload_predictions(scores).round == ordered.get_round_number()
 
 
-def test_change_before_the_acceptance_of_a_set_is_detected(ordered, client):
+def test_change_before_the_use_of_another_set_is_detected(ordered, client):
     ordered.update_proxy_set()
     newest = client.get_newest_proxy_set()
     newest.image_ids.sort()
-    client.accept_proxy_set(newest.id)
+    assert client.get_latest_teacher().proxy_set.id != newest.id
     with pytest.raises(PredictionError, match="changed in place"):
-        client.upload_predictions(ordered.create_scores(newest, 0))
+        client.upload_predictions(ordered.create_scores(newest, 0), proxy_set_id=newest.id)
 
 
 @pytest.mark.parametrize("name", ["labels", "is_provisional", "codes"])
 def test_arrays_of_a_copied_teacher_are_read_only(client, name):
-    teacher = client.get_latest_teacher()
+    teacher = client.get_latest_teacher().confirm_order()
     expected = getattr(teacher, name)
     for each in (copy.deepcopy(teacher), pickle.loads(pickle.dumps(teacher, protocol=4))):
         assert np.array_equal(getattr(each, name), expected)

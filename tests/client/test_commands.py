@@ -14,7 +14,7 @@ import pandas as pd
 import pytest
 
 from petrel import Client
-from petrel.client.transport import order_endpoints
+from petrel.client.network.transport import order_endpoints
 from petrel.protocol.credentials import Credentials
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 

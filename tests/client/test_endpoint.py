@@ -8,9 +8,9 @@ from urllib.parse import quote
 import pytest
 from urllib3.util import parse_url
 
-from petrel.client.endpoint import Endpoint, create_tls_context
 from petrel.client.errors import TransportError
-from petrel.client.proxies import get_proxy_url
+from petrel.client.network.endpoint import Endpoint, create_tls_context
+from petrel.client.network.proxies import get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 
 

@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 from urllib3 import HTTPResponse
 
-from petrel.client.endpoint import Endpoint, Response
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.endpoint import Endpoint, Response
+from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
-from petrel.client.teacher_wait import ManifestWaiter
-from petrel.client.transport import Transport
+from petrel.client.teachers.wait import ManifestWaiter
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
 from petrel.protocol.signatures import sign_document
 from petrel.provisioning.certificates import Authority
 from petrel.server.config import KeyPair
@@ -115,6 +115,6 @@ def test_endpoint_that_is_retired_during_a_call_gets_the_token_no_more(tmp_path,
         if call == "request":
             transport.send_request("GET", "/v1/site", retry_seconds=120)
         else:
-            ManifestWaiter(transport, 1, bool, bool).wait_for_manifest(120)
+            ManifestWaiter(transport, 1, bool, bool, lambda: None).wait_for_manifest(120)
 
     assert urls == [OLD, NEW, NEW, NEW]

@@ -74,6 +74,13 @@ def test_sorted_parquet_file_does_not_get_the_index_of_its_metadata(tmp_path):
     assert load_values(tmp_path / "file", frame.index, id_column="image_id") == VALUES.tolist()
 
 
+def test_refusal_of_a_row_counter_also_says_that_it_is_only_metadata(tmp_path):
+    frame = create_frame(pd.RangeIndex(8, name="id"))
+    frame.to_parquet(tmp_path / "file")
+    with pytest.raises(PredictionError, match=r"counts the rows.*pandas metadata"):
+        load_values(tmp_path / "file", frame.index)
+
+
 @pytest.mark.parametrize("form", ["frame", "reset_index", "csv", "r_csv"])
 def test_sorted_row_numbers_are_not_taken_for_integer_ids(form, tmp_path):
     start = int(form == "r_csv")

@@ -11,7 +11,7 @@ from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
 from petrel.protocol.signatures import sign_document
 from tests.client.ordered_network import start_ordered_network
 from tests.client.test_retired_keys import CA_CERTIFICATE, OLD_KEYS, SUCCESSOR, create_document

@@ -7,7 +7,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from petrel.client.output_file import OutputChangedError, observe_file
+from petrel.client.teachers.output_file import OutputChangedError, observe_file
 from petrel.files.atomic_writes import replace_atomically
 from tests.client.network import SiteShell, wait_for_process
 
@@ -20,7 +20,7 @@ def test_paused_download_does_not_replace_a_newer_version(
     is_paused, may_continue = threading.Event(), threading.Event()
 
     def pause_codes(exchange):
-        if "codes" in exchange.path:
+        if "base=0" in exchange.path:
             is_paused.set()
             may_continue.wait(240)
         exchange.relay()

@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
-from petrel.client.upload_transfer import UploadRecord
+from petrel.client.uploads.transfer import UploadRecord
 from petrel.protocol.errors import Problem
 from petrel.protocol.messages import Manifest
 from tests.admin.operator_support import wait_until
@@ -46,8 +46,10 @@ def ordered(tmp_path_factory):
 
 
 @pytest.fixture
-def site(ordered):
-    return ordered.add_site()
+def site(ordered, monkeypatch):
+    site = ordered.add_site()
+    monkeypatch.setenv("PETREL_PROXY_SET_ID", ordered.call_client(site, "id", "get_site").proxy_set)
+    return site
 
 
 @pytest.fixture
@@ -103,28 +105,22 @@ def test_command_that_waits_for_the_same_upload_prints_its_receipt(ordered, site
     assert f"Saved in round {receipt.round}" in wait_for_process(processes[0]).stdout
 
 
-def test_retry_after_an_acceptance_returns_the_original_receipt(ordered, client):
+@pytest.mark.parametrize("name", ["none", "earlier", "newest"])
+def test_retry_after_an_update_returns_the_original_receipt(ordered, client, name):
     scores, saved = upload_without_answer(ordered, client)
-    client.accept_proxy_set(ordered.update_proxy_set())
+    set_ids = {"earlier": client.proxy_set_id, "newest": ordered.update_proxy_set()}
     ordered.network.publish_round()
+    client.proxy_set_id = set_ids.get(name)
     assert client.upload_predictions(scores).signature == saved.signature
 
 
-@pytest.mark.parametrize("is_unknown", [False, True])
-def test_array_that_was_not_saved_gets_the_order_accepted_since(ordered, client, is_unknown):
+def test_unnamed_retry_is_refused_if_its_round_was_abandoned(ordered, client):
     scores, _ = upload_without_answer(ordered, client)
-    if not is_unknown:
-        with pytest.raises(NotSavedError, match="already_uploaded"):
-            client.upload_predictions(scores := scores / 2)
-    client.accept_proxy_set(ordered.update_proxy_set())
+    ordered.update_proxy_set()
     ordered.abandon_round()
-    if is_unknown:
-        with pytest.raises(NotSavedError, match="only if it has the new order"):
-            client.upload_predictions(scores)
-    receipt = client.upload_predictions(scores)
-    ordered.abandon_round()
-    expected = client.upload_predictions(scores)
-    assert (receipt.proxy_set, receipt.sha256) == (expected.proxy_set, expected.sha256)
+    client.proxy_set_id = None
+    with pytest.raises(NotSavedError, match="proxy_set_id"):
+        client.upload_predictions(scores)
 
 
 def test_retry_with_a_new_token_in_an_outage_is_unknown(ordered, site, client):
@@ -257,8 +253,11 @@ def test_validation_does_not_hide_a_later_download_of_an_older_version(ordered, 
 def test_masked_reference_label_is_no_label(ordered, client):
     labels = np.ma.array(ordered.create_scores(client.get_proxy_set(), 0).round())
     labels[200:] = np.ma.masked
-    expected = ordered.operator.set_reference_labels(labels.filled(np.nan))
-    reports = [ordered.operator.set_reference_labels(each) for each in (labels, list(labels))]
+    set_id = ordered.operator.get_proxy_set().id
+    expected = ordered.operator.set_reference_labels(labels.filled(np.nan), set_id)
+    reports = [
+        ordered.operator.set_reference_labels(each, set_id) for each in (labels, list(labels))
+    ]
     ordered.operator.set_reference_labels(None)
     assert reports == [expected, expected]
 
@@ -321,18 +320,18 @@ def test_interrupted_download_keeps_the_cached_teacher(ordered, site, client):
     assert cached is not None and np.array_equal(cached.codes, first.codes)
 
 
-def test_cache_needs_no_cluster_after_an_acceptance(ordered):
+def test_cache_needs_no_cluster_for_an_exported_set(ordered):
     ordered.abandon_round()
     ordered.network.publish_round()
     site = ordered.add_site()
     version = ordered.call_client(site, 0, "get_latest_teacher").version
-    accepted = ordered.call_client(site, 0, "accept_proxy_set", ordered.update_proxy_set())
+    exported = ordered.call_client(site, 0, "get_proxy_set", ordered.update_proxy_set())
     with (
         ordered.intercept_requests(lambda _: None),
-        ordered.create_client(site, retry_seconds=0) as client,
+        ordered.create_client(site, retry_seconds=0, proxy_set_id=exported.id) as client,
     ):
-        assert client.get_cached_teacher().image_ids == accepted.image_ids
-        report = client.validate_predictions(ordered.create_scores(accepted, 0))
+        assert client.get_cached_teacher().image_ids == exported.image_ids
+        report = client.validate_predictions(ordered.create_scores(exported, 0))
     assert report.is_valid and report.teacher_version == version
 
 
@@ -391,8 +390,8 @@ def test_download_names_why_a_finding_has_no_labels(tmp_path):
         output = shell.run_petrel("download", "--output", "teacher.npy").stdout
         assert "retracted" in output and "too few" not in output
         ordered.network.publish_round()
-        ordered.update_proxy_set((IMAGE_IDS, [*FINDINGS, "Edema"]))
-        assert shell.run_petrel("proxy-set", "accept").returncode == 0
+        set_id = ordered.update_proxy_set((IMAGE_IDS, [*FINDINGS, "Edema"]))
+        shell.environment["PETREL_PROXY_SET_ID"] = set_id
         output = shell.run_petrel("download", "--output", "teacher.npy").stdout
         assert "Edema: not in the proxy set" in output and "too few" not in output
 

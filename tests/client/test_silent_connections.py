@@ -12,8 +12,9 @@ import numpy as np
 import pytest
 
 from petrel import Client
-from petrel.client import transport, upload_transfer
-from petrel.client.endpoint import Endpoint
+from petrel.client.network import transport
+from petrel.client.network.endpoint import Endpoint
+from petrel.client.uploads import transfer as upload_transfer
 from petrel.protocol.upload_body import SALT_SIZE, build_votes_body
 from tests.client.network import create_predictions
 
@@ -166,7 +167,7 @@ def test_upload_is_saved_whichever_request_goes_silent(
 
 def test_chunk_on_a_slow_link_is_sent_once(client, relay, monkeypatch):
     """The chunk takes longer than a silent one is given, in TLS records that the node can read."""
-    monkeypatch.setattr("petrel.client.chunk_sender.BLOCK_BYTES", 400)
+    monkeypatch.setattr("petrel.client.uploads.chunk_sender.BLOCK_BYTES", 400)
     relay.on_client_bytes = lambda byte_count: time.sleep(byte_count / 2000)
     offsets, creations = record_chunk_offsets(monkeypatch), record_creations(monkeypatch)
     client.upload_predictions(PREDICTIONS)

@@ -12,6 +12,7 @@ import pytest
 
 from petrel.protocol import _codes, code_lookups
 from petrel.protocol.codes import get_decoding_table, get_encoding_table
+from tests.test_imports import PLUGINS
 
 ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "src"
@@ -23,7 +24,9 @@ PATHS = HOOK["find_modules"](
 REQUIREMENTS = [
     *CONFIG["project"]["dependencies"],
     *CONFIG["project"]["optional-dependencies"]["tables"],
+    *CONFIG["project"]["optional-dependencies"]["learner"],
 ]
+MODULE_NAMES = {"huggingface": "huggingface_hub", "pillow": "PIL"}
 UNIX_ONLY_NAME = re.compile(
     r"fcntl|grp|pwd|resource|termios|socket\.(AF_UNIX|MSG_DONTWAIT|TCP_(?!NODELAY)\w+)"
     r"|signal\.(?!(signal|SIGINT|SIG_IGN)$)\w+"
@@ -40,6 +43,7 @@ def test_it_has_the_site_packages_only():
         "cli",
         "client",
         "files",
+        "learner",
         "protocol",
         "tables",
     }
@@ -48,16 +52,17 @@ def test_it_has_the_site_packages_only():
 
 def test_dependencies_are_exactly_its_imports():
     modules = {name.partition(".")[0] for path in PATHS for name in HOOK["list_imports"](path)}
-    declared = {re.match(r"\w+", requirement)[0] for requirement in REQUIREMENTS}
+    declared = {re.match(r"\w+", requirement)[0] for requirement in REQUIREMENTS} - PLUGINS
     imported = modules - sys.stdlib_module_names - {"compression", "petrel"}
-    assert imported == declared
+    assert imported == {MODULE_NAMES.get(name, name) for name in declared}
 
 
 def test_version_and_bounds_are_those_of_the_whole_distribution():
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
     for key in ("version", "requires-python", "scripts"):
         assert CONFIG["project"][key] == project[key]
-    assert set(REQUIREMENTS) <= set(project["dependencies"])
+    optional_requirements = set(REQUIREMENTS) - set(project["dependencies"])
+    assert optional_requirements == set(project["optional-dependencies"]["learner"])
 
 
 def list_unguarded_names(node):

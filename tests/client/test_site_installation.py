@@ -62,13 +62,18 @@ def test_installed_client_completes_a_round(
     assert "version" in run_petrel("--version").stdout
     assert "cluster" not in run_petrel("--help").stdout
     assert "needs the distribution petrel-distill" in run_petrel("cluster", "init").stderr
+    assert "client[learner]" in run_petrel("predict", ".", ".", "--output=scores.csv").stderr
     assert run_petrel("check").returncode == 0
+    assert (
+        "has not run `petrel proxy-set set-images`"
+        in run_petrel("proxy-set", "fetch", "images").stderr
+    )
     assert run_petrel("proxy-set", "export", "--output=template.csv").returncode == 0
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
     receipt = json.loads(run_petrel("upload", "predictions.npy", "--json").stdout)
     with Client(credentials) as client:
         site = client.get_site()
-    salt = bytes.fromhex(site.upload_salt)
+    salt = bytes.fromhex(site.rotating_salt)
     body = build_votes_body(PREDICTIONS.astype(np.float16).T, site.rounding_phase, salt=salt)
     assert receipt["sha256"] == hashlib.sha256(body).hexdigest()
     expected = network.publish_round()

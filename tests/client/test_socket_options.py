@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from petrel.client.endpoint import SOCKET_OPTIONS
+from petrel.client.network.endpoint import SOCKET_OPTIONS
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux enlarges the buffer")

@@ -2,6 +2,7 @@
 
 import io
 import pickle
+import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +12,8 @@ import pandas as pd
 import pytest
 
 from petrel import Client, RoundAbandonedError, TeacherTimeoutError
-from petrel.client import transport
 from petrel.client.errors import ProblemError, UnknownImageError
+from petrel.client.network import transport
 from petrel.protocol.errors import VerificationError
 from tests.client.network import create_predictions
 
@@ -60,7 +61,7 @@ def test_restarted_job_downloads_one_patch_however_old_its_cache(network, creden
         teacher = Client(interceptor.route(credentials)).get_latest_teacher()
     assert np.array_equal(teacher.codes, expected.codes)
     patches = [f"{first + new}/patch?base={first + old}" for old, new in [(0, 1), (1, 3), (3, 6)]]
-    assert list_downloads(interceptor) == [f"{first}/codes", *patches]
+    assert list_downloads(interceptor) == [f"{first}/patch?base=0", *patches]
 
 
 def wait_during_publication(network, client, interceptor, sent_size=None, **options):
@@ -109,8 +110,11 @@ def test_patch_that_is_cut_in_the_long_poll_resumes(network, credentials, interc
     client.get_latest_teacher()
     teacher, expected = wait_during_publication(network, client, interceptor, sent_size=10)
     assert np.array_equal(teacher.codes, expected.codes)
-    assert list_downloads(interceptor) == [f"{first}/codes", f"{first + 1}/patch?base={first}"]
-    [headers] = [headers for _, path, headers in interceptor.requests if "/patch?" in path]
+    assert list_downloads(interceptor) == [
+        f"{first}/patch?base=0",
+        f"{first + 1}/patch?base={first}",
+    ]
+    _, headers = [headers for _, path, headers in interceptor.requests if "/patch?" in path]
     assert headers["Range"] == "bytes=10-"
 
 
@@ -141,21 +145,36 @@ def test_damaged_cache_is_replaced(network, credentials, tmp_path, damage, has_n
 
 def test_download_resumes_after_each_cut(network, credentials, interceptor):
     expected = network.publish_round()
-    interceptor.hook = lambda exchange: exchange.relay(2500 if "codes" in exchange.path else None)
+    interceptor.hook = lambda exchange: exchange.relay(1000 if "base=0" in exchange.path else None)
     teacher = Client(interceptor.route(credentials)).get_latest_teacher()
     assert np.array_equal(teacher.codes, expected.codes)
-    ranges = [headers.get("Range") for _, path, headers in interceptor.requests if "codes" in path]
-    assert ranges == [None, "bytes=2500-", "bytes=5000-"]
+    ranges = [headers.get("Range") for _, path, headers in interceptor.requests if "base=0" in path]
+    assert ranges[:3] == [None, "bytes=1000-", "bytes=2000-"]
 
 
-@pytest.mark.parametrize("path_part", ["codes", "latest", "image-ids"])
+def test_patch_starts_again_if_a_proxy_ignores_the_range(network, credentials, interceptor):
+    expected = network.publish_round()
+
+    def cut_first_patch(exchange):
+        is_cut = "base=0" in exchange.path and "Range" not in exchange.headers
+        del exchange.headers["Range"]
+        exchange.relay(1000 if is_cut else None)
+
+    interceptor.hook = cut_first_patch
+    teacher = Client(interceptor.route(credentials)).get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+    downloads = [path for path in interceptor.list_paths() if re.search("codes|patch", path)]
+    assert downloads == 2 * [f"/v1/teachers/{expected.version}/patch?base=0"]
+
+
+@pytest.mark.parametrize("path_part", ["codes|patch", "latest", "image-ids"])
 def test_altered_response_is_refused(network, credentials, interceptor, path_part):
     network.publish_round()
 
     def alter_response(exchange):
         response = exchange.forward()
         body = response.data
-        if path_part in exchange.path:
+        if re.search(path_part, exchange.path):
             body = body.replace(b'"round":', b'"round":1') if path_part == "latest" else body[::-1]
         exchange.reply(response.status, body, response.headers)
 
@@ -167,7 +186,9 @@ def test_altered_response_is_refused(network, credentials, interceptor, path_par
 def test_corrupt_download_is_repeated_on_another_node(network, credentials, interceptor):
     expected = network.publish_round()
     interceptor.hook = lambda exchange: (
-        exchange.reply(200, bytes(6000)) if "codes" in exchange.path else exchange.relay()
+        exchange.reply(200, bytes(6000))
+        if re.search("codes|patch", exchange.path)
+        else exchange.relay()
     )
     teacher = Client(interceptor.route(credentials, credentials.endpoints[1])).get_latest_teacher()
     assert np.array_equal(teacher.codes, expected.codes)
@@ -240,8 +261,8 @@ def test_stalled_download_continues_on_another_node(network, credentials, interc
     release = threading.Event()
 
     def stall_codes(exchange):
-        exchange.relay(2500 if "codes" in exchange.path else None)
-        if "codes" in exchange.path:
+        exchange.relay(1000 if "base=0" in exchange.path else None)
+        if "base=0" in exchange.path:
             release.wait()
 
     interceptor.hook = stall_codes
@@ -256,8 +277,9 @@ def test_stalled_download_continues_on_another_node(network, credentials, interc
 
 
 def test_job_sends_no_request_twice_and_waits_without_receipt_lookups(
-    network, credentials, interceptor
+    network, credentials, interceptor, monkeypatch
 ):
+    monkeypatch.setattr("petrel.client.teachers.history.RECENT_RECEIPT_SECONDS", 3600)
     network.publish_round()
     with Client(interceptor.route(credentials)) as client:
         client.get_latest_teacher()

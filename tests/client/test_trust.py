@@ -17,9 +17,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from urllib3.util import parse_url
 
-from petrel.client.endpoint import Endpoint, create_tls_context
 from petrel.client.errors import TransportError
-from petrel.client.proxies import get_proxy_url
+from petrel.client.network.endpoint import Endpoint, create_tls_context
+from petrel.client.network.proxies import get_proxy_url
 from petrel.provisioning.certificates import Authority
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 

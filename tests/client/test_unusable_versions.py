@@ -59,7 +59,11 @@ def test_cached_teacher_is_not_returned_once_a_call_has_seen_its_loss(ordered, c
         elif call == "is_version_lost":
             assert client.is_version_lost(teacher.manifest)
         else:
-            client.upload_predictions(ordered.create_scores(teacher, 0), should_validate=False)
+            client.upload_predictions(
+                ordered.create_scores(teacher, 0),
+                proxy_set_id=teacher.proxy_set.id,
+                should_validate=False,
+            )
 
         assert client.get_cached_teacher() is None
         assert ordered.call_client(site, 0, "get_cached_teacher") is None

@@ -1,6 +1,5 @@
 """The SDK reports the exact outcome of an upload, whatever happens to its requests."""
 
-import hashlib
 import json
 import math
 import re
@@ -14,10 +13,11 @@ import numpy as np
 import pytest
 
 from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
-from petrel.client import transport, upload, upload_transfer
-from petrel.protocol.codes import encode_by_finding
+from petrel.client.network import transport
+from petrel.client.uploads import transfer as upload_transfer
+from petrel.client.uploads import upload
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.upload_body import SALT_SIZE, build_codes_body, build_votes_body
+from petrel.protocol.upload_body import SALT_SIZE, build_votes_body
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
 PREDICTIONS = create_predictions(1000)
@@ -96,31 +96,6 @@ def test_restarted_job_continues_the_upload(credentials, interceptor, small_chun
     interceptor.hook = lambda exchange: exchange.relay()
     Client(interceptor.route(credentials)).upload_predictions(PREDICTIONS)
     assert list_offsets(interceptor) == list(range(0, BODY_SIZE, 500))
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        build_codes_body(encode_by_finding(PREDICTIONS)),
-        build_votes_body(PREDICTIONS.astype(np.float16).T, rounding_phase=0, vote_version=1),
-    ],
-    ids=["0.1.0", "0.2.0"],
-)
-def test_upload_that_an_earlier_release_left_unresolved_counts_once(
-    network, credentials, interceptor, monkeypatch, body
-):
-    with Client(credentials) as client:
-        if client.get_site().rounding_phase == 0:
-            credentials = network.add_site()
-    round_number = network.get_round_number()
-    fail_from_first_patch(interceptor, should_forward=True)
-    with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
-        patch.setattr(upload, "build_body", lambda *_: body)
-        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
-    with Client(credentials) as client:
-        receipt = client.upload_predictions(PREDICTIONS)
-    assert receipt.round == round_number
-    assert receipt.sha256 == hashlib.sha256(body).hexdigest()
 
 
 def test_lost_receipt_is_unknown_and_a_retry_in_the_next_round_counts_once(

@@ -7,11 +7,8 @@ import pytest
 from scipy.special import expit, softmax
 
 from petrel.client.predictions import Predictions
+from petrel.client.predictions.validation import build_report, describe_results
 from petrel.client.proxy_set import ProxySet
-from petrel.client.validation import (
-    build_report,
-    describe_results,
-)
 from petrel.protocol.codes import encode_by_finding
 from petrel.protocol.teacher_comparison import FindingComparison, compare_with_teacher
 

@@ -8,10 +8,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.protocol import admin_messages as messages
-from petrel.protocol import history_messages as history
 from petrel.protocol.accounting import PrivacyReport, TierLoss
 from petrel.protocol.messages import Manifest, PrivacyParameters
+from petrel.protocol.operator import history
+from petrel.protocol.operator.rounds import RoundReport
+from petrel.protocol.operator.sites import SiteCategories, SiteDetails
+from petrel.protocol.operator.status import ClusterStatus, FindingReport, NodeReport
 from petrel.server.http.operator.dashboard import FILE_BODIES, HEADERS, MEDIA_TYPES
 from petrel.server.http.operator.enrolments import Enrolment
 from petrel.server.http.operator.problems import list_problems
@@ -25,7 +27,7 @@ VERSION_COUNT = 24
 
 def create_node(index):
     endpoint, expiry = f"https://node-{index}.example:8400", NOW + timedelta(days=412)
-    return messages.NodeReport(
+    return NodeReport(
         index, endpoint, "ready", "", VERSION_COUNT, 0, (612 + 7 * index) * 10**9, 10**12, expiry
     )
 
@@ -58,7 +60,7 @@ class MockCluster:
     def __init__(self, site_count=12):
         self.names = [f"site-{index:03}" for index in range(site_count)]
         self.sites = [
-            messages.SiteDetails(name, index, "active", None, 1, None)
+            SiteDetails(name, index, "active", None, 1, None)
             for index, name in enumerate(self.names)
         ]
         self.categories = {name: ["eligible"] * len(FINDINGS) for name in self.names}
@@ -69,11 +71,10 @@ class MockCluster:
         self.versions = [create_version(index + 1, site_count) for index in range(VERSION_COUNT)]
         minimum = min(30, site_count - 4)
         self.next_findings = [
-            messages.FindingReport(finding, None, site_count, 1, minimum, None, None)
-            for finding in FINDINGS
+            FindingReport(finding, None, site_count, 1, minimum, None, None) for finding in FINDINGS
         ]
         missing_sites = self.names[3::4]
-        round_ = messages.RoundReport(
+        round_ = RoundReport(
             *(VERSION_COUNT + 1, "open", NOW - HOUR / 20, NOW + HOUR / 8, None, None, None),
             *(site_count - len(missing_sites), site_count, minimum, missing_sites),
         )
@@ -82,7 +83,7 @@ class MockCluster:
             *(FINDINGS, "", "", "", [1] * len(FINDINGS), PrivacyParameters("", {}, 1, 1)),
             self.versions[-1].published_at,
         )
-        self.status = messages.ClusterStatus(
+        self.status = ClusterStatus(
             *(manifest.cluster_id, NOW, 2, list(map(create_node, range(5))), round_, None, []),
             *(VERSION_COUNT, manifest, [replace(f, coverage=1) for f in self.next_findings]),
         )
@@ -107,8 +108,10 @@ class MockCluster:
         summaries[index] = history.FindingSummary(FINDINGS[index], 0, 0)
 
     def list_problems(self):
-        enrolment = Enrolment(self.sites, self.next_findings, [], 0)
-        return list_problems(self.status, enrolment, self.categories, self.oldest_close_time)
+        rows = self.categories.items()
+        categories = {name: dict(zip(FINDINGS, row, strict=True)) for name, row in rows}
+        enrolment = Enrolment(self.sites, self.next_findings, [], 0, categories)
+        return list_problems(self.status, enrolment, self.oldest_close_time)
 
     def open_dashboard(self, page):
         page.route("**/*", self._answer_request)
@@ -137,7 +140,7 @@ class MockCluster:
             "status": replace(self.status, problems=self.list_problems()),
             "sites": self.sites,
             "findings": self.next_findings,
-            "sites/categories": messages.SiteCategories(VERSION_COUNT, FINDINGS, self.categories),
+            "sites/categories": SiteCategories(VERSION_COUNT, FINDINGS, self.categories),
             "privacy": PrivacyReport(1e-6, 1, tiers),
             "history/versions": history.VersionHistory(self.versions[-version_count:], []),
             "history/sites": history.SiteHistories(VERSION_COUNT, site_histories),

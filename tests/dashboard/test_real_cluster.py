@@ -5,7 +5,6 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from petrel import Client
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -35,7 +34,7 @@ def cluster(browser, tmp_path_factory):
 
 @pytest.fixture
 def dashboard(page, cluster):
-    page.goto(f"{cluster.viewer.endpoints[0]}/dashboard")
+    page.goto(f"{cluster.viewer.endpoints[0]}/dashboard/")
     sign_in(page, cluster.viewer.token)
     expect(page.locator("#figures")).to_be_visible()
     return page
@@ -55,6 +54,21 @@ def test_new_cluster_fills_in_as_versions_are_published(dashboard, cluster):
     expect(get_row(dashboard, "findings", FINDINGS[1])).to_contain_text("Published")
     expect(dashboard.locator("main b, main img")).to_have_count(0)
     assert list_clipped_elements(dashboard) == []
+
+
+def test_selector_shows_another_task_and_its_remedies_name_it(dashboard, cluster):
+    expect(dashboard.get_by_label("Task", exact=True)).to_be_hidden()
+    path = cluster.admin_credentials_path
+    run_command(path, "task", "add", "chest", "--images=100", "--findings=3")
+    run_command(path, "round", "pause", "--task=chest")
+    trigger_poll(dashboard)
+    dashboard.get_by_label("Task", exact=True).select_option(label="chest (paused)")
+    expect(dashboard.locator("#round")).to_contain_text("No site is enrolled")
+    expect(dashboard.locator("#findings tbody tr")).to_have_count(3)
+    expect(dashboard.locator("#problems")).to_contain_text("petrel --task chest round resume")
+    assert list_clipped_elements(dashboard) == []
+    dashboard.get_by_label("Task", exact=True).select_option("default")
+    expect(dashboard.locator("#summary")).to_contain_text("Version 2")
 
 
 def test_root_path_is_the_dashboard_and_sign_in_errors_blame_the_token(page, cluster):
@@ -130,13 +144,12 @@ def test_new_proxy_set_shows_its_finding_and_the_sites_without_it(dashboard, clu
     )
     operator.abandon_round(change.first_round - 1)
     trigger_poll(dashboard)
-    expect(get_problem(dashboard, "outdated_sites")).to_contain_text("not accepted by 8 sites")
+    expect(get_problem(dashboard, "outdated_sites")).to_contain_text("not scored by 8 sites")
     expect(get_row(dashboard, "findings", "Added")).to_contain_text("Not yet published")
     expect(get_row(dashboard, "findings", "Common")).to_contain_text("Published")
-    with Client(cluster.sites[1], state_directory=tmp_path) as client:
-        client.accept_proxy_set(change.id)
+    upload_predictions(cluster.sites[1], create_predictions((SHAPE[0], 3), 1))
     trigger_poll(dashboard)
-    expect(get_problem(dashboard, "outdated_sites")).to_contain_text("not accepted by 7 sites")
+    expect(get_problem(dashboard, "outdated_sites")).to_contain_text("not scored by 7 sites")
 
 
 def test_outage_names_the_nodes_to_start_and_marks_the_figures_as_old(dashboard, cluster):

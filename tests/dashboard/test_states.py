@@ -6,8 +6,11 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from petrel.protocol.admin_messages import Fork, LimitedGroupReport, Pause, SiteDetails
-from petrel.protocol.history_messages import CategorySpan, TeacherAlert
+from petrel.protocol.operator.history import CategorySpan, TeacherAlert
+from petrel.protocol.operator.rounds import Pause, ResumeBlocker
+from petrel.protocol.operator.sites import SiteDetails
+from petrel.protocol.operator.status import LimitedGroupReport
+from petrel.protocol.recovery.forks import Fork
 from petrel.storage.disk_forecast import DiskForecast
 from tests.admin.operator_support import wait_until
 from tests.dashboard.mock_cluster import FINDINGS, HOUR, NOW, MockCluster
@@ -35,6 +38,15 @@ def test_healthy_cluster_needs_no_action_and_a_poll_is_one_request(page, cluster
     trigger_poll(page)
     expect(page.locator("#round")).to_contain_text("10 of 12 sites")
     assert {url.rpartition("/")[2] for url in cluster.requested_urls} == {"status"}
+
+
+def test_download_only_site_is_neither_missing_nor_counted(page, cluster):
+    cluster.sites.append(SiteDetails("reader", 12, "download-only", [], 1, None))
+    cluster.open_dashboard(page)
+    page.get_by_role("searchbox").fill("reader")
+    expect(get_row(page, "sites", "reader")).to_contain_text("Download only")
+    expect(get_row(page, "sites", "reader")).not_to_contain_text(re.compile("Missing|Uploaded"))
+    expect(page.locator("#problems")).to_contain_text("Nothing needs action")
 
 
 def test_finding_withheld_in_the_newest_of_24_versions_is_on_a_phones_first_screen(page, cluster):
@@ -107,12 +119,20 @@ def test_shared_models_are_no_problem_and_a_limited_group_names_no_site(page, cl
     cluster.status.findings[2] = replace(cluster.status.findings[2], limited_groups=groups)
     cluster.open_dashboard(page)
     expect(page.locator("#problems .title")).to_have_text(
-        ["The joint pull of 1 group of sites is limited"]
+        ["The joint influence of 1 group of sites is limited"]
     )
     expect(get_problem(page, "limited_groups")).to_contain_text(
         "Edema: 9 sites move together on about 2,000 images"
     )
     expect(get_row(page, "sites", "site-000")).to_contain_text("a shared model; not a fault")
+
+
+def test_joining_node_does_not_reduce_the_fault_tolerance(page, cluster):
+    cluster.update_node(4, state="unreachable", is_joining=True)
+    cluster.update_status(fault_tolerance=1, pending_node_steps=["Node 4 joins once it runs."])
+    cluster.open_dashboard(page)
+    expect(page.locator("#summary")).to_contain_text("Tolerates the loss of 1 node")
+    expect(page.locator("#problems .title")).to_have_text(["The nodes are changing"])
 
 
 def test_problems_are_ordered_by_severity_and_each_has_its_command(page, cluster):
@@ -205,6 +225,33 @@ def test_withholding_the_most_difficult_cells_is_no_improvement(page, cluster, c
     expect(get_row(page, "findings", "Hernia")).to_contain_text(expected)
 
 
+def test_rounds_that_take_ten_times_as_long_are_not_steady(page, cluster):
+    for index, version in enumerate(cluster.versions):
+        cluster.versions[index] = replace(version, round_seconds=3 if index < 12 else 30)
+    cluster.open_dashboard(page)
+    assert "▲ 27 s slower than v4" in page.locator('[data-key="round_seconds"]').text_content()
+
+
+@pytest.mark.parametrize(
+    ("aurocs", "last_change", "expected"),
+    [
+        ([0.7] * 8 + [0.9] * 15 + [0.8], -0.1, "0.800▼ 0.100 worse than v10"),
+        ([0.9] * 23 + [0.8], 0.02, "0.800▲ 0.020 since v4 on shared cells"),
+    ],
+    ids=["after_a_gain", "with_added_cells"],
+)
+def test_score_that_fell_is_not_better(page, cluster, aurocs, last_change, expected):
+    for version, auroc in zip(cluster.versions, aurocs, strict=True):
+        change = last_change if version is cluster.versions[-1] else None
+        version.findings[:] = [
+            replace(summary, auroc=auroc, auroc_change=change) for summary in version.findings
+        ]
+    cluster.open_dashboard(page)
+    assert expected in page.locator('[data-key="auroc"]').text_content()
+    assert expected in get_row(page, "findings", "Hernia").text_content()
+    assert list_clipped_elements(page) == []
+
+
 def test_hung_node_is_named_while_the_status_request_is_pending(page, cluster):
     cluster.open_dashboard(page)
     failed_urls = []
@@ -278,7 +325,7 @@ def test_steady_rise_is_a_trend_and_a_tap_selects_a_version(page, cluster):
         cluster.versions[index] = replace(version, round_seconds=300 * (1 + 0.6 * index / 23))
     cluster.open_dashboard(page)
     chart = page.locator('[data-key="round_seconds"]')
-    expect(chart).to_contain_text("worse")
+    expect(chart).to_contain_text("slower")
     touch = {"pointerType": "touch", "clientX": chart.locator(".plot").bounding_box()["x"] + 1}
     chart.locator(".plot").dispatch_event("pointerdown", touch)
     page.locator("#trends").dispatch_event("pointerleave", touch)
@@ -335,7 +382,8 @@ def test_earlier_version_shows_its_own_figures(page, cluster, key, expected):
 
 
 def test_backtick_in_the_name_of_a_suspended_voter_is_text(page, cluster):
-    cluster.update_status(pause=Pause("admin", NOW, ""), suspended_votes={7: ["St Mary`s"]})
+    blocker = ResumeBlocker("suspended-votes", "Round 7 has St Mary`s", "petrel round abandon 7")
+    cluster.update_status(pause=Pause("admin", NOW, ""), resume_blockers=[blocker])
     cluster.open_dashboard(page)
     problem = get_problem(page, "pause")
     assert "St Mary`s" in problem.text_content()

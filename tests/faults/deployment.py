@@ -7,8 +7,8 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
-from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import read_credentials
+from petrel.protocol.operator.cluster_key import find_cluster_key
 from petrel.protocol.settings import Settings
 from petrel.server.config import NodeDirectory
 from tests.faults.testbed.commands import COMMAND_TIMEOUT_SECONDS
@@ -49,6 +49,12 @@ class Deployment:
     cluster_secret: bytes
     removed_nodes: set[int] = field(default_factory=set)
     cluster_key: EllipticCurvePrivateKey | None = None
+    task: str = "default"
+
+    def get_route(self, path: str) -> str:
+        """Return the task's copy of a path of the default task."""
+        prefix = "/v1/" if self.task == "default" else f"/v1/tasks/{self.task}/"
+        return path.replace("/v1/", prefix, 1)
 
     @property
     def site_names(self) -> list[str]:
@@ -65,13 +71,19 @@ def run_petrel(python, *arguments):
 
 
 def initialize_cluster(
-    directory: Path, hosts: list[str], base_port: int, overrides: dict, python=sys.executable
+    directory: Path,
+    hosts: list[str],
+    base_port: int,
+    overrides: dict,
+    python=sys.executable,
+    regions=(),
 ):
     settings = [f"--set={name}={value}" for name, value in (SETTINGS | overrides).items()]
     run_petrel(
         python,
         *("cluster", "init", directory, "--hosts", ",".join(hosts), "--base-port", base_port),
         *("--images", IMAGE_COUNT, "--findings", FINDING_COUNT, *settings),
+        *(["--regions", ",".join(regions)] if regions else []),
     )
 
 

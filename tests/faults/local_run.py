@@ -6,6 +6,7 @@ import ssl
 import sys
 import time
 from base64 import b64decode
+from contextlib import suppress
 from pathlib import Path
 
 import urllib3
@@ -13,6 +14,7 @@ import urllib3
 from petrel.etcd.client import encode_prefix
 from petrel.etcd.supervisor.messages import CALL_ETCD, EtcdCall
 from petrel.protocol.credentials import read_credentials
+from petrel.protocol.errors import ApiError
 from petrel.provisioning.cluster_directory import get_node_path
 from petrel.rpc.client import call_once
 from petrel.server.config import NodeDirectory
@@ -45,12 +47,27 @@ class LocalRun(RecordedRun):
         return (len(self.nodes) - 1) // 2
 
     async def read_etcd_values(self, prefix: str) -> list[bytes]:
+        return list((await self.read_etcd_entries(prefix)).values())
+
+    async def read_etcd_entries(self, prefix: str) -> dict[str, bytes]:
         """Read through the first node, with a quorum. Raises ApiError."""
-        node = self.nodes[0]
+        response = await self._call_etcd(self.nodes[0], EtcdCall("kv/range", encode_prefix(prefix)))
+        return {
+            b64decode(entry["key"]).decode(): b64decode(entry.get("value", ""))
+            for entry in response.get("kvs", [])
+        }
+
+    async def find_etcd_leader(self) -> Node | None:
+        for node in self.nodes:
+            with suppress(ApiError):
+                status = await self._call_etcd(node, EtcdCall("maintenance/status", {}))
+                if status.get("leader") == status["header"]["member_id"]:
+                    return node
+        return None
+
+    async def _call_etcd(self, node: Node, call: EtcdCall):
         directory = NodeDirectory(get_node_path(self.cluster_directory, node.index))
-        call = EtcdCall("kv/range", encode_prefix(prefix))
-        response = await call_once(node.address, directory.peer_certificates, CALL_ETCD, call)
-        return [b64decode(entry.get("value", "")) for entry in response.get("kvs", [])]
+        return await call_once(node.address, directory.peer_certificates, CALL_ETCD, call)
 
 
 def run_scenario(
@@ -62,13 +79,14 @@ def run_scenario(
     patch_name=None,
     cache_mib=None,
     python=sys.executable,
+    regions=(),
 ) -> Report:
     """Await `scenario(run)` on a new cluster. The nodes end with the isolated process."""
     mount_runtime_directory()
     create_network(node_count)
     cluster_directory = output_directory / "cluster"
     hosts = [get_host(index) for index in range(node_count)]
-    initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {}, python)
+    initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {}, python, regions)
     # Earlier releases refuse `core_count`.
     options = f"core_count = {CORE_COUNT}\n" if python == sys.executable else ""
     options += "" if cache_mib is None else f"cache_mib = {cache_mib}\n"
@@ -85,7 +103,7 @@ def run_scenario(
         node.python = python
         node.start()
     admin_path = cluster_directory / "admin.toml"
-    _wait_for_first_start(admin_path, nodes)
+    wait_for_nodes(admin_path, nodes)
     deployment = enrol_sites(admin_path, cluster_directory / "node-0", output_directory, python)
 
     async def execute():
@@ -97,7 +115,7 @@ def run_scenario(
     return report
 
 
-def _wait_for_first_start(admin_path: Path, nodes: list[Node]):
+def wait_for_nodes(admin_path: Path, nodes: list[Node]):
     context = ssl.create_default_context(cadata=read_credentials(admin_path).ca_certificate)
     deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
     with urllib3.PoolManager(ssl_context=context, retries=False, timeout=10) as pool:

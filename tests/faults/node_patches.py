@@ -15,9 +15,10 @@ from petrel import aggregation
 from petrel.cli.main import main
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor import member_rules, messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from petrel.metadata import attempts
-from petrel.protocol.errors import StorageFullError
+from petrel.metadata.rounds import attempts
+from petrel.protocol.errors import StorageFullError, UnavailableError
 from petrel.rpc.peers import Peers
 from petrel.server.publishing import closed_round
 from petrel.storage.blob_store import BlobStore
@@ -46,8 +47,14 @@ def read_mirror_without_quorum():
     original = MetadataStore.read_snapshot
 
     async def read_snapshot(store):
+        if not store.snapshot.revision:
+            return await original(store)
+        # A few seconds into a partition, the read no longer times out but is refused at once.
         with suppress(TimeoutError):
-            return await asyncio.wait_for(original(store), 1 if store.snapshot.revision else None)
+            async with asyncio.timeout(1):
+                with suppress(UnavailableError):
+                    return await original(store)
+                await asyncio.Event().wait()
         return store.snapshot
 
     replace_attribute(MetadataStore, "read_snapshot", read_snapshot)
@@ -172,18 +179,17 @@ def encode_slice_unequally():
 
 def lose_accepted_slice():
     """Not a defect: each node accepts shard 3 once without keeping it, as if it had restarted."""
-    from petrel.rpc.methods import Empty
-    from petrel.server.publishing.round_tasks import RoundTasks
+    from petrel.server.publishing.round_jobs import RoundJobs
 
-    original, counter = RoundTasks.store_slice, itertools.count()
+    original, counter = RoundJobs.store_slice, itertools.count()
 
-    async def store_slice(tasks, header, payload):
+    async def store_slice(jobs, header, payload):
         if header.shard_index == 3 and next(counter) == 0:
             print("fault injected", flush=True)
-            return Empty(), ()
-        return await original(tasks, header, payload)
+            return [], ()
+        return await original(jobs, header, payload)
 
-    replace_attribute(RoundTasks, "store_slice", store_slice)
+    replace_attribute(RoundJobs, "store_slice", store_slice)
 
 
 def fail_first_teacher_syncs():
@@ -232,6 +238,12 @@ def exit_after_voter_removal():
         os._exit(1)
 
     replace_attribute(EtcdAdmin, "remove_member", remove_member)
+
+
+def shorten_dead_node_timeout():
+    """Not a defect: a silent node becomes absent after seconds instead of minutes."""
+    replace_attribute(messages, "DEAD_NODE_SECONDS", 8)
+    replace_attribute(member_rules, "DEAD_NODE_INTERVAL_SECONDS", 1)
 
 
 def hold_voter_changes():

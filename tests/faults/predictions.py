@@ -77,6 +77,8 @@ class Upload:
     key: str
     body_id: str
     shape: tuple[int, int]
+    site_index: int | None = None
+    """By default the number in the site's name."""
 
     @cached_property
     def body_format(self) -> str:
@@ -92,7 +94,8 @@ class Upload:
         if self.body_format == "codes":
             return build_codes_body(encode_by_finding(predictions))
         if self.body_format == "votes":
-            return build_votes_body(predictions.T, get_rounding_phase(parse_site_index(self.site)))
+            index = parse_site_index(self.site) if self.site_index is None else self.site_index
+            return build_votes_body(predictions.T, get_rounding_phase(index))
         stream = io.BytesIO()
         np.save(stream, predictions.astype(self.body_format))
         return stream.getvalue()

@@ -2,17 +2,21 @@
 
 import copy
 import pickle
+import runpy
 import subprocess
 from datetime import datetime
 
 import msgspec
 import numpy as np
 
-from petrel.aggregation import ALGORITHM_VERSION
-from petrel.aggregation.state import convert_version_2_state
+from petrel.aggregation import ALGORITHM_VERSION, Aggregator
+from petrel.aggregation.state import convert_16_bit_state, convert_version_2_state
+from petrel.protocol.vote_formats import MigratedFourBitFormat
+from petrel.server.publishing.capped_votes import withhold_capped_cells
 from tests.faults.checker.oracle import combine_round, create_aggregator
 from tests.faults.testbed.commands import COMMAND_TIMEOUT_SECONDS
 
+RELEASE_PHASE = 99
 RELEASE_SCRIPT = """
 import pickle, sys
 from petrel.aggregation import Aggregator
@@ -28,6 +32,37 @@ for number, uploads in rounds.items():
     labels.append([trusted, aggregator.get_labels(True) if has_tiers else trusted])
 pickle.dump((labels, aggregator._state), sys.stdout.buffer)
 """
+
+
+class MixedEncoder(MigratedFourBitFormat):
+    """Encodes each row whose phase is RELEASE_PHASE with the code of release 0.2.0."""
+
+    def __init__(self, release_python):
+        path = release_python.with_name("src") / "petrel/protocol/votes.py"
+        self._release_votes = runpy.run_path(path)
+
+    def encode_block(self, values, phases):
+        rows, is_released = super().encode_block(values, phases), phases == RELEASE_PHASE
+        return np.where(is_released[:, None], self._release_votes["encode_block"](values), rows)
+
+
+class MixedAggregator(Aggregator):
+    """Combines like a node in a round with both vote versions."""
+
+    _format = None
+
+    def _combine_slices(self, inputs, slices, is_replay):
+        parent, step = self._state, self._shard_image_count
+        super()._combine_slices(inputs, slices, is_replay)
+        for index, tile in enumerate(slices):
+            shard = slice(index * step, (index + 1) * step)
+            self._state[shard] = withhold_capped_cells(
+                inputs,
+                self.statistics,
+                *self._format.read_tile(tile),
+                parent[shard],
+                self._state[shard],
+            )
 
 
 def recompute_after_release_0_1(release_python, last_seen_round: int, deployment, teachers):
@@ -51,17 +86,19 @@ def recompute_after_release_0_1(release_python, last_seen_round: int, deployment
 
 
 def recompute_after_release_0_2(release_python, stopped_at: datetime, deployment, teachers):
-    """The release's nodes, which all ended at `stopped_at`, rounded every upload with phase 0."""
+    """The release's nodes, which all ended at `stopped_at`, stored vote version 1."""
     old_labels, aggregator = _run_release(release_python, deployment, teachers)
     yield from old_labels
 
+    aggregator._state = convert_16_bit_state(aggregator._state)
+    aggregator.__class__ = MixedAggregator
+    aggregator._format = MixedEncoder(release_python)
     for teacher in teachers[len(old_labels) :]:
         aggregator.rounding_phases = {
-            deployment.site_names.index(site): 0
+            deployment.site_names.index(site): RELEASE_PHASE
             for site, receipt in teacher.receipts.items()
             if receipt.saved_at < stopped_at
         }
-        aggregator.vote_versions = dict.fromkeys(aggregator.rounding_phases, 1)
         yield combine_round(aggregator, teacher)
 
 

@@ -6,6 +6,9 @@ from contextlib import suppress
 
 import pytest
 
+from petrel.etcd.commit_queue import MAX_BATCH_SIZE
+from petrel.etcd.conditions import REFUSAL_PREFIX
+from petrel.metadata import records
 from petrel.protocol.errors import ApiError
 from tests.faults.clients import hostile_traffic
 from tests.faults.clients.progress import wait_until_resolved
@@ -25,7 +28,8 @@ MAX_GROWTH = {
     "etcd_database_bytes": 4 * 2**20,
 }
 """Between the means of rounds 101 to 300 and 301 to 500, on any node."""
-MAX_KEY_COUNT = 100
+MAX_KEY_COUNT = 97
+"""Besides those of `list_variable_keys`."""
 MAX_VALUE_BYTES = 2**18
 """Of all keys together. etcd's file also holds their history, which follows the round rate."""
 MAX_ROUNDS_WITH_FRAGMENTS = 50
@@ -54,6 +58,16 @@ def measure_resources(node) -> dict[str, int]:
     }
 
 
+def list_variable_keys(run, keys) -> set[str]:
+    """Timing decides how many sites the open round has, and which batch indices were refused."""
+    prefix = records.ROUNDS.prefix
+    open_round = max(int(key.removeprefix(prefix)) for key in keys if key.startswith(prefix))
+    upload_prefix = records.UPLOADS.select_round(open_round).prefix
+    return {upload_prefix + name for name in run.deployment.site_names} | {
+        f"{REFUSAL_PREFIX}{index}" for index in range(MAX_BATCH_SIZE)
+    }
+
+
 async def describe_leftovers(run) -> str | None:
     """Unlike the sizes under load, the state of an idle cluster does not depend on its speed."""
     for node in run.nodes:
@@ -61,11 +75,14 @@ async def describe_leftovers(run) -> str | None:
         if paths := [path for path in paths if int(path.parent.name) <= ROUND_COUNT]:
             return f"fragments of finished rounds remain: {paths[:5]}"
     try:
-        sizes = [len(value) for value in await run.read_etcd_values("/")]
+        entries = await run.read_etcd_entries("/")
     except ApiError as error:
         return str(error)
-    print(description := f"etcd has {len(sizes)} keys, whose values have {sum(sizes)} bytes")
-    return description if len(sizes) > MAX_KEY_COUNT or sum(sizes) > MAX_VALUE_BYTES else None
+    keys = sorted(entries.keys() - list_variable_keys(run, entries))
+    size = sum(map(len, entries.values()))
+    print(description := f"etcd has {len(keys)} of {len(entries)} keys that count, {size} bytes")
+    is_bounded = len(keys) <= MAX_KEY_COUNT and size <= MAX_VALUE_BYTES
+    return None if is_bounded else f"{description}: {keys}"
 
 
 def test_resources_stay_flat_over_500_rounds(tmp_path):

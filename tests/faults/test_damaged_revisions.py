@@ -9,12 +9,12 @@ from contextlib import suppress
 import pytest
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.supervisor import monitor
+from petrel.etcd.supervisor import member_rules
 from petrel.etcd.transaction import Table
 from petrel.protocol.errors import ApiError
 from tests.metadata.member_cluster import MemberCluster
 
-COUNTERS = Table("counters", int)
+COUNTERS = Table("counters", int, "cluster")
 DAMAGED_INDEX = 2
 # The start of a stored record: its key, then the field tags of its two revisions.
 MOD_REVISION_PATTERN = re.compile(re.escape(COUNTERS.prefix.encode()) + rb"\x10.\x18(.)", re.DOTALL)
@@ -47,7 +47,7 @@ async def flip_revision_bit(cluster):
 async def test_confirmed_write_is_read_on_every_node(
     tmp_path, monkeypatch, writer_index, reader_index, is_loaded_after_damage
 ):
-    monkeypatch.setattr(monitor, "HASH_INTERVAL_SECONDS", math.inf)
+    monkeypatch.setattr(member_rules, "HASH_INTERVAL_SECONDS", math.inf)
     async with MemberCluster(tmp_path, 3) as cluster, asyncio.TaskGroup() as group:
         member_ids = await cluster.get_voter_ids(0)
         stores = {

@@ -11,8 +11,8 @@ import pytest
 
 from petrel import Client
 from petrel.client.errors import HistoryForkError
+from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
-from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials, write_credentials
 from petrel.protocol.errors import PetrelError
 from tests.faults.clients.final_reads import wait_until_ready
@@ -24,7 +24,7 @@ from tests.faults.local_run import run_scenario
 from tests.faults.node_changes import register_node, run_command, start_command, wait_until_complete
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
-from tests.metadata.member_cluster import delete_stamps
+from tests.metadata.member_cluster import delete_reference_files
 from tests.shell_blocks import list_shell_blocks
 
 pytestmark = pytest.mark.isolated
@@ -71,7 +71,9 @@ async def start_branch(run, original_nodes, restart_count=1):
     kill_nodes([node for node in original_nodes if node.is_running])
     for node in original_nodes[:2]:
         node.disk.restore_backup()
-        delete_stamps(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
+        delete_reference_files(
+            run.cluster_directory / f"node-{node.index}", node.disk.data_directory
+        )
     for index in range(restart_count):
         kill_nodes(original_nodes if index else [])
         for node in original_nodes:

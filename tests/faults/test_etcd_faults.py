@@ -1,6 +1,7 @@
 """Faults of the etcd member under a real node."""
 
 import asyncio
+import re
 import shutil
 import ssl
 from contextlib import contextmanager
@@ -94,7 +95,8 @@ def test_status_names_the_remedy_after_one_of_two_disks_is_erased(cluster, tmp_p
         cluster.kill_node(0)
         for index in (0, 1):
             cluster.start_node(index)
-        wait_until(lambda: "declare-lost" in run_command(admin_path, "status", exit_code=1))
+        pattern = re.compile(r"data; nodes \[1\] have no usable data\. .*declare-lost")
+        wait_until(lambda: pattern.search(run_command(admin_path, "status", exit_code=1)))
         run_command(admin_path, *declaration)
         cluster.wait_until_ready()
         assert client.get_receipt(receipt.round).sha256 == receipt.sha256

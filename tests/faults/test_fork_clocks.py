@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
-from petrel.client.transport import Transport
+from petrel.client.network.transport import Transport
+from petrel.server.methods.nodes import ScheduleReport
 from petrel.server.scheduling.monitor import ScheduleMonitor
-from petrel.server.scheduling.reports import ScheduleReport
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -42,7 +42,7 @@ def test_slow_clock_does_not_date_a_lost_rotation(cluster):
     secrets_path = cluster.get_node_directory(1) / "secrets.toml"
     old_secrets = secrets_path.read_bytes()
     run_command(cluster.admin_credentials_path, "cluster", "rotate-keys", cluster.directory)
-    secrets_path.write_bytes(old_secrets)  # Only node 0 witnesses the rotation.
+    secrets_path.write_bytes(old_secrets)  # Only node 0 has the rotated keys.
     lost_until = datetime.now(UTC)
     cluster.set_clock_offset(0, CLOCK_OFFSET_SECONDS)
 

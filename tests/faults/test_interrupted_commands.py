@@ -15,12 +15,11 @@ import pytest
 from click.testing import CliRunner
 
 from petrel.cli.main import main
-from petrel.client import backup_directory
-from petrel.client.download import download_file
 from petrel.client.errors import TransportError
-from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
-from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
+from petrel.client.network.download import download_file
+from petrel.client.network.transport import Transport
+from petrel.client.operator import OperatorClient, backup_directory
+from petrel.protocol.operator.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.server.config import read_secrets
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.admin.small_network import NAMES, start_small_network
@@ -42,7 +41,7 @@ main(sys.argv[2:])
 """
 STOP_BEFORE_LAST_COMMIT_SCRIPT = """
 import os, pathlib, signal
-from petrel.metadata import restoration
+from petrel.metadata.recovery import restoration
 def stop_process(*arguments):
     pathlib.Path(__file__).with_name("stopped").touch()
     os.kill(os.getpid(), signal.SIGSTOP)

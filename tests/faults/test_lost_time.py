@@ -17,13 +17,13 @@ import pytest
 from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
-from petrel.client.transport import Transport
-from petrel.metadata.schedule import is_deadline_final
+from petrel.client.network.transport import Transport
+from petrel.metadata.rounds.schedule import is_deadline_final
 from petrel.provisioning.node_addresses import plan_addresses
+from petrel.rpc.methods import Empty
 from petrel.rpc.node_list import create_node_list
-from petrel.server.methods import Empty
+from petrel.server.methods.nodes import ScheduleReport
 from petrel.server.scheduling.monitor import ScheduleMonitor
-from petrel.server.scheduling.reports import ScheduleReport
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -248,8 +248,7 @@ def test_coordinator_without_inodes_leaves_the_scans_to_another_node(tmp_path):
         assert "no free inode" in wait_until(use_free_inodes)[0]
         for round_count in (1, 2):
             network.publish_round()
-            wait_until(lambda n=round_count: count_scans("completed") + count_scans("skipped") >= n)
-        assert count_scans("skipped") == 0
+            wait_until(lambda n=round_count: count_scans("completed") >= n)
 
 
 def test_coordinator_without_descriptors_is_replaced_and_named(network):

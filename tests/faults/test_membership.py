@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 from petrel.etcd.client import EtcdError
-from petrel.etcd.supervisor import monitor, recovery, start_rules, wal
+from petrel.etcd.supervisor import member_rules, outage_rules, recovery_rules, start_rules, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
@@ -255,7 +255,7 @@ async def test_exhausted_descriptors_end_no_supervisor_and_replace_no_member(tmp
         resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
         try:
             os.kill(etcd_process.pid, signal.SIGKILL)
-            await asyncio.sleep(monitor.HASH_INTERVAL_SECONDS + 5)
+            await asyncio.sleep(member_rules.HASH_INTERVAL_SECONDS + 5)
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
         await cluster.check_receipts()
@@ -280,7 +280,7 @@ async def test_receipts_are_lost_if_a_recovery_ignores_silent_nodes(tmp_path, mo
     """The control for the test of this sequence in tests/metadata: etcd alone loses them."""
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.leave_receipts_on_first_of_three_nodes()
-        for module in (start_rules, recovery):
+        for module in (start_rules, outage_rules, recovery_rules):
             monkeypatch.setattr(module, "list_unreachable_nodes", lambda *arguments: [])
         cluster.start(1, 2)
         with pytest.raises(AssertionError, match="lost on node"):

@@ -17,7 +17,11 @@ from tests.admin.operator_support import wait_until
 pytestmark = pytest.mark.timeout(1200)
 
 GIBIBYTE = 2**30
-TWO_SITES = {"aggregation.min_contributors": 2, "aggregation.max_faulty_fraction": 0}
+TWO_SITES = {
+    "aggregation.min_contributors": 2,
+    "aggregation.noise_sigma_logits": 0.48,
+    "aggregation.max_faulty_fraction": 0,
+}
 MEMORY_LIMIT = """
 import os, psutil
 os.cpu_count = lambda: 2
@@ -31,7 +35,7 @@ def start_node(directory, monkeypatch, memory_bytes, shape, **settings):
     """Yield a cluster of one node, and a function that returns the peak of all its processes."""
     (directory / "sitecustomize.py").write_text(MEMORY_LIMIT.format(memory_bytes))
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
-    settings, sizes = {"round.period_seconds": 0} | settings, []
+    settings, sizes = {"round.period_seconds": 0, "round.window_seconds": 3600} | settings, []
 
     def measure_memory(node):
         while node.is_running():

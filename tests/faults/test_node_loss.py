@@ -6,6 +6,7 @@ from operator import attrgetter
 
 import pytest
 
+from petrel.storage.fragment_store import FragmentStore
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -19,6 +20,7 @@ from tests.faults.scripted_rounds import (
     upload_from_sites,
 )
 from tests.faults.testbed.node import kill_nodes
+from tests.storage.fragments import list_attempts
 
 pytestmark = pytest.mark.isolated
 
@@ -138,13 +140,13 @@ def test_round_with_a_lost_upload_waits_until_it_is_abandoned(tmp_path):
     async def lose_one_upload(run):
         Workload(run.sender).start_readers()
         await upload_from_sites(run, 1, ["site-1"])
-        lost_names = {path.name for node in run.nodes for path in node.disk.list_files("fragments")}
+        stores = [FragmentStore(node.disk.data_directory / "fragments") for node in run.nodes]
+        lost_names = {name for store in stores for name in list_attempts(store)}
         await upload_from_sites(run, 1, run.deployment.site_names[2:])
         kill_nodes(run.nodes)
-        for node in run.nodes:
-            for path in node.disk.list_files("fragments"):
-                if path.name in lost_names:
-                    path.unlink()
+        for node, store in zip(run.nodes, stores, strict=True):
+            for name in lost_names & list_attempts(store):
+                store.delete_attempts(name.round_key, [name.attempt_id])
             node.start()
         await close_round(run, 1)
         await upload_from_sites(run, 2, run.deployment.site_names)

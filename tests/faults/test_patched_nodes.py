@@ -95,7 +95,7 @@ def test_promises_hold_with_patch(tmp_path, patch_name):
     assert not report.violations, str(report)
 
 
-def test_failed_passes_leave_no_queue_of_shard_tasks(tmp_path):
+def test_failed_passes_leave_no_queue_of_shard_jobs(tmp_path):
     async def publish_after_failed_passes(run):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)

@@ -13,7 +13,7 @@ from tests.faults.test_blocked_etcd_port import get_etcd_ports
 from tests.faults.test_disks_before_growth import check_scenario
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
-from tests.metadata.member_cluster import delete_stamps
+from tests.metadata.member_cluster import delete_reference_files
 
 PARTITION_SECONDS = 30
 """Longer than an election and the grace period of a recovery."""
@@ -35,7 +35,7 @@ def count_member_starts(node):
 def restart_from_snapshot(run, node):
     kill_nodes([node] if node.is_running else [])
     node.disk.restore_backup()
-    delete_stamps(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
+    delete_reference_files(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
     node.start()
 
 

@@ -14,7 +14,7 @@ from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
 from tests.faults.testbed.node import kill_nodes
-from tests.metadata.member_cluster import delete_stamps
+from tests.metadata.member_cluster import delete_reference_files
 
 pytestmark = pytest.mark.isolated
 
@@ -37,7 +37,9 @@ async def leave_round_on_one_node(run, silence_holder):
     kill_nodes(restored_nodes)
     for node in restored_nodes:
         node.disk.restore_backup()
-        delete_stamps(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
+        delete_reference_files(
+            run.cluster_directory / f"node-{node.index}", node.disk.data_directory
+        )
     for node in others:
         node.start()
 

@@ -12,8 +12,8 @@ import pytest
 from petrel import Client, PetrelError
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.accounting import get_prepaid_rho
-from petrel.protocol.admin_messages import ForkAcknowledgement, ForkAssumptions
+from petrel.protocol.accounting import get_reserved_rho
+from petrel.protocol.recovery.forks import ForkAcknowledgement, ForkAssumptions
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.client.network import (
@@ -94,7 +94,7 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
     assert min_skipped <= first - 1 <= max_skipped
     assert resumed.manifest.parent_version == COMMON_VERSION
     lost_privacy, privacy = rollback.lost[5].manifest.privacy, resumed.manifest.privacy
-    expected_rho = lost_privacy.cumulative_rho + get_prepaid_rho(lost_privacy) + privacy.rho
+    expected_rho = lost_privacy.cumulative_rho + get_reserved_rho(lost_privacy) + privacy.rho
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
     teachers = [network.publish_round() for _ in range(4)]
@@ -105,7 +105,7 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
     for shell in shells.values():
         assert np.array_equal(create_client(shell).get_latest_teacher().codes, teachers[-1].codes)
     assert operator.get_status().fork is None
-    monkeypatch.setattr("petrel.protocol.admin_messages.MAX_LISTED_VERSIONS", 4)
+    monkeypatch.setattr("petrel.client.operator.teachers.MAX_LISTED_VERSIONS", 4)
     listed = [manifest.version for manifest in operator.list_teachers(6)]
     assert listed == [2, *range(first, first + 5)]
     with pytest.raises(ProblemError, match="version 4 is not published"):
@@ -142,7 +142,7 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     assert create_client(shells[5]).get_latest_teacher().version == expected.version
     # Versions 1 to 7 of the lost history, and three of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
-    expected_rho = first_privacy.cumulative_rho + get_prepaid_rho(first_privacy) + 9 * privacy.rho
+    expected_rho = first_privacy.cumulative_rho + get_reserved_rho(first_privacy) + 9 * privacy.rho
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
 
@@ -163,13 +163,11 @@ def test_upload_presents_the_lost_version_and_still_counts(rollback):
     # The estimate covers version 5, which no site has presented. The operator's figure does not.
     estimate = operator.assess_fork(ForkAssumptions()).lost_history
     assert estimate.common_rho + estimate.rho >= rollback.lost[5].manifest.privacy.cumulative_rho
-    # At a period of 0, it charges one unseen version for each 0.1 s until the detection.
-    witness = rollback.lost[4].manifest
-    elapsed_seconds = (
-        operator.get_status().fork.detected_at - witness.published_at
-    ).total_seconds()
-    unseen_rho = math.ceil(elapsed_seconds / 0.1) * witness.privacy.rho
-    expected_rho = witness.privacy.cumulative_rho + unseen_rho
+    # At a period of 0, it charges the open round, and one version per 0.1 s until the detection.
+    seen = rollback.lost[4].manifest
+    elapsed_seconds = (operator.get_status().fork.detected_at - seen.published_at).total_seconds()
+    unseen_rho = (1 + math.ceil(elapsed_seconds / 0.1)) * seen.privacy.rho
+    expected_rho = seen.privacy.cumulative_rho + unseen_rho
     assert estimate.common_rho + estimate.rho == pytest.approx(expected_rho)
     acknowledgement = ForkAcknowledgement(4, last_lost_version=4)
     lost = operator.acknowledge_fork(acknowledgement)

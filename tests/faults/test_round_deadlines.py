@@ -15,8 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
-from petrel.client.transport import Transport
-from petrel.protocol.messages import ProxySetInfo, SiteStatus
+from petrel.client.network.transport import Transport
+from petrel.protocol.messages import ProxySetInfo
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import upload_predictions, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, create_predictions
@@ -225,15 +225,12 @@ def test_coordinator_clock_dates_no_manifest(cluster, offset_seconds):
     assert abs(manifest.published_at - datetime.now(UTC)) < timedelta(minutes=10)
 
 
-def test_gateway_clock_dates_no_receipt_or_acceptance(cluster):
+def test_gateway_clock_dates_no_receipt(cluster):
     cluster.begin_round(honest_count=0)  # No deadline closes this round.
     cluster.set_clock_offset(0, 3600)
     site = replace(cluster.sites[MIN_UPLOADS], preferred_endpoint_index=0)
     receipt = upload_predictions(site, np.load(io.BytesIO(BODY)))
     assert abs(receipt.saved_at - datetime.now(UTC)) < timedelta(minutes=10)
-    with Transport(site) as transport:
-        response = transport.send_request("POST", f"/v1/proxy-sets/{cluster.proxy_set_id}/accept")
-    assert abs(response.decode(SiteStatus).array_order.timestamp / 1e6 - time.time()) < 600
 
 
 def test_clock_jump_of_a_single_node_closes_no_round(tmp_path):

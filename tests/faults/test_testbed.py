@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from tests.faults.testbed import network
+from tests.faults.testbed import network, orphans
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.node import compile_clock_library
@@ -44,6 +44,13 @@ def spawn_children():
     while True:
         subprocess.run(["true"])
 threading.Thread(target=spawn_children, daemon=True).start()
+"""
+ORPHAN_SCRIPT = """
+import os, sys, time
+file = open(sys.stdin.readline().strip(), "wb")
+if os.fork() == 0:
+    sys.stdin.readline()
+    time.sleep(0.5)
 """
 
 
@@ -90,6 +97,19 @@ def test_power_cut_keeps_only_synced_data(tmp_path):
     disk.drop_unsynced_writes()
     contents = {path.read_bytes() for path in disk.list_files()}
     assert contents - {b""} == {b"synced"}
+
+
+@pytest.mark.parametrize("operation", [Disk.drop_unsynced_writes, Disk.mount_again, Disk.erase])
+def test_disk_awaits_the_children_of_an_exited_process(tmp_path, monkeypatch, operation):
+    disk = create_disk()
+    parent = start_script(ORPHAN_SCRIPT)
+    print(disk.data_directory / "file", file=parent.stdin, flush=True)
+    parent.wait()
+    with monkeypatch.context() as patch, pytest.raises(AssertionError, match="did not exit"):
+        patch.setattr(orphans, "EXIT_TIMEOUT_SECONDS", 0.1)
+        operation(disk)
+    parent.stdin.close()
+    operation(disk)
 
 
 def test_backup_restores_old_content(tmp_path):

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
-from petrel.protocol.history_messages import FindingSummary, TeacherAlert
+from petrel.protocol.operator.history import FindingSummary, TeacherAlert
 from petrel.server.history.onsets import find_onset_version
 
 

@@ -6,8 +6,10 @@ import pytest
 
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import history, records
-from petrel.protocol.history_messages import VersionHistory
+from petrel.metadata import records
+from petrel.metadata.records import HISTORY_FILES, HistoryFile
+from petrel.metadata.teachers import history
+from petrel.protocol.operator.history import VersionHistory
 from petrel.protocol.settings import Settings
 from petrel.server.history.versions import VERSIONS_PER_PAGE
 from tests.admin.operator_support import wait_for_histories
@@ -47,8 +49,8 @@ def test_archival_waits_for_the_history_of_sites_unless_that_is_stuck(
             number, now, Settings(), 2, 3, now, state="published", is_scan_finished=True
         )
         changes.put(records.ROUNDS, number, round_)
-    file = history.HistoryFile(1, "", last_recorded_round)
-    changes.put(history.HISTORY_FILES, history.SITES_FILE, file)
+    file = HistoryFile(1, "", last_recorded_round)
+    changes.put(HISTORY_FILES, history.SITES_FILE, file)
     snapshot = Snapshot().apply_changes(KeyChange(*item, 1) for item in changes.writes.items())
 
     assert (history.find_archivable_round(snapshot) is not None) == is_archivable

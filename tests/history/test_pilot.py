@@ -271,6 +271,5 @@ def test_stuck_round_names_the_remedy_to_the_operator_and_the_wait_to_the_site(t
         assert [finding.coverage for finding in summary.findings] == [1, 1, 0]
         remedy = operator.get_status().findings[2].gap_remedy
         assert "score what they omit" in remedy and "site approve" not in remedy
-        assert "0.3.0 SDK" in remedy
         output = pilot.run_site_command(0, *arguments[:2])
         assert f"No trusted labels for {summary.findings[2].finding}:" in output

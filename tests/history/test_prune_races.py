@@ -7,11 +7,18 @@ import pytest
 
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import history, records
-from petrel.metadata.lost_retractions import LOST_RETRACTIONS, LostRetraction
-from petrel.metadata.retention import require_known_retractions
+from petrel.metadata import records
+from petrel.metadata.records import (
+    HISTORY_FILES,
+    LOST_RETRACTIONS,
+    HistoryFile,
+    LostRetraction,
+    TeacherQuality,
+)
+from petrel.metadata.teachers import history
+from petrel.metadata.teachers.retention import require_known_retractions
 from petrel.protocol.errors import ConflictError, UnavailableError
-from petrel.protocol.history_messages import VersionSummary
+from petrel.protocol.operator.history import VersionSummary
 from petrel.server.blobs.pruning import find_prune_limit
 
 
@@ -29,9 +36,7 @@ async def test_last_checked_version_stays_unless_the_history_is_stuck(
     async def list_last_manifests(snapshot, count, before):
         return [SimpleNamespace(version=number) for number in range(1, latest_version + 1)][-count:]
 
-    snapshot = create_snapshot(
-        history.HISTORY_FILES, history.BASELINE_FILE, history.HistoryFile(3, "", 3)
-    )
+    snapshot = create_snapshot(HISTORY_FILES, history.BASELINE_FILE, HistoryFile(3, "", 3))
     archive = SimpleNamespace(list_last_manifests=list_last_manifests)
     assert (await find_prune_limit(archive, snapshot)).version == expected_limit
 
@@ -45,7 +50,7 @@ def test_prune_is_repeated_if_a_retraction_became_pending_after_its_check():
 
 def test_alert_is_dated_again_after_a_prune():
     summary = VersionSummary(9, 9, datetime.now(UTC), None, None, None, 1, 1, None, [])
-    quality = history.TeacherQuality(summary, [])
+    quality = TeacherQuality(summary, [])
     snapshot = create_snapshot(records.FIRST_KEPT_VERSION, "", 5)
     history.record_versions(Transaction(snapshot), {}, quality, 5)
     with pytest.raises(ConflictError, match="version 4 was pruned"):

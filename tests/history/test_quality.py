@@ -19,7 +19,6 @@ from petrel.server.history.quality import (
     create_baseline,
 )
 from petrel.simulation.populations import Population
-from tests.expected_failures import expect_failure
 
 LOGITS = np.random.default_rng(0).normal(-3, 2, (10_000, 2))
 OTHER_LOGITS = np.random.default_rng(1).normal(-3, 2, LOGITS.shape)
@@ -206,10 +205,7 @@ def test_healthy_sites_that_distill_raise_no_alert():
     assert list_alerts(teachers, labels) == []
 
 
-@pytest.mark.parametrize(
-    "interval",
-    [200, pytest.param(1000, marks=expect_failure("the distance ignores 32 sampled cells"))],
-)
+@pytest.mark.parametrize("interval", [200, 1000])
 def test_inversion_on_few_images_raises_an_alert(interval):
     inverted = np.where((np.arange(len(LOGITS)) % interval == 0)[:, None], -LOGITS, LOGITS)
     assert list_alerts([encode_logits(LOGITS)] * 4 + [encode_logits(inverted)])
@@ -260,3 +256,28 @@ def test_small_loss_on_findings_with_few_positives_is_no_falling_score():
     alerts = list_alerts(teachers, ReferenceLabels.from_array(labels))
     falls = [compute_true_fall(index) for _, kind, index in alerts if kind == "falling_score"]
     assert [fall for fall in falls if fall < MAX_SCORE_FALL] == []
+
+
+def create_flattened_teacher(decay):
+    """At a `decay` of 1, 20% of the labels are above 0.5, and at 0 about 1%."""
+    return encode_logits(-2.15 + 0.9 * decay + (LOGITS[:2000] + 3) / 2 * (0.95 + 0.55 * decay))
+
+
+def test_gradual_loss_of_the_labels_above_one_half_is_a_drift():
+    assessments = assess_versions(map(create_flattened_teacher, np.exp(-np.arange(48) / 12)))
+    alerts = [alert for assessment in assessments for alert in assessment.alerts]
+    assert {alert.kind for alert in alerts} == {"drift"}
+    assert alerts[0].version <= 15 and "share of labels above 0.5 went from 1" in alerts[0].detail
+
+
+@pytest.mark.parametrize("scales", [(1.2, 0.6), (0.5, 1.35)])
+def test_lasting_change_of_a_rare_findings_spread_is_a_drift(scales):
+    series = np.interp(range(30), [3, 25], scales)
+    teachers = [encode_logits((LOGITS + 3) / 2 * scale - 7) for scale in series]
+    *_, last = assess_versions(teachers)
+    assert ["spread of the labels" in alert.detail for alert in last.alerts] == [True, True]
+
+
+def test_excess_of_two_versions_is_no_drift_and_a_third_is():
+    decays = [1, 1, 1, 0.75, 0.55, 0.55, 0.75, 0.55, 0.55, 0.55]
+    assert {version for version, _, _ in list_alerts(map(create_flattened_teacher, decays))} == {10}

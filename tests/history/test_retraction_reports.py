@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit, logit
 
 from petrel.protocol.proxy_set import join_image_ids
 from tests.admin.operator_support import create_predictions, wait_for_histories
@@ -9,7 +10,6 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
-from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 
@@ -141,10 +141,7 @@ def test_corrected_reference_labels_report_an_inversion_once(network):
     assert list_inversion_onsets(network) == []
 
 
-@pytest.mark.parametrize(
-    "is_accepted",
-    [False, pytest.param(True, marks=expect_failure("an acceptance resets the best score"))],
-)
+@pytest.mark.parametrize("is_accepted", [False, True])
 def test_inversion_is_not_dated_before_a_pruned_version_with_a_correct_score(network, is_accepted):
     set_inverted_reference_labels(network)
     for _ in range(3):
@@ -158,3 +155,18 @@ def test_inversion_is_not_dated_before_a_pruned_version_with_a_correct_score(net
     run_operator_command(network, "teacher", "prune", "--keep=1")
     version = network.publish_round()
     assert list_inversion_onsets(network) == [version]
+
+
+def test_gradual_flattening_raises_an_alert_that_an_acceptance_ends(network):
+    def publish_lower_scores(offset):
+        network.publish_round(change=lambda _, values: expit(0.6 * logit(values) - offset))
+
+    for offset in [0] * 5 + [0.3, 0.6] + [1] * 6:
+        publish_lower_scores(offset)
+    wait_for_histories(network.cluster)
+
+    alerts = network.operator.get_status().alerts
+    assert alerts and all("labels above 0.5" in a.detail and 5 <= a.version <= 8 for a in alerts)
+    follow_remedy(network, "teacher_alert", "teacher accept")
+    publish_lower_scores(1)
+    assert list_alerts(network) == set()

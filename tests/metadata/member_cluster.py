@@ -14,6 +14,7 @@ from petrel.etcd.client import EtcdClient, EtcdError, encode_key
 from petrel.etcd.supervisor import MemberSupervisor, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
+from petrel.etcd.supervisor.states import MemberState
 from petrel.protocol.errors import UnavailableError
 from petrel.provisioning.certificates import Authority
 from petrel.provisioning.node_addresses import plan_addresses
@@ -24,6 +25,7 @@ from petrel.simulation.local_cluster import reserve_ports
 RECEIPT_PREFIX = "/receipts/"
 PEER_TIMEOUT_SECONDS = 2
 TIMEOUT_SECONDS = 180
+SILENT_STATES = MemberState.LOCATING_BINARY, MemberState.WAITING_FOR_LOCK
 
 
 def create_peer_certificates(directory):
@@ -54,6 +56,8 @@ class MemberCluster:
         self.supervisors = {}
         self.registries = {}
         self.receipts = {}
+        self.unreachable_indices = set()
+        """These nodes can call the others, but cannot be called."""
         self._tasks = {}
         self._paused_indices = set()
         self._write_count = 0
@@ -171,6 +175,12 @@ class MemberCluster:
         await self.wait_until(lambda: all(self.supervisors[i].is_serving for i in indices))
 
     async def wait_for_status(self, index, text):
+        """Also wait until every started node answers, since `text` can match before that."""
+        await self.wait_until(
+            lambda: all(
+                s.get_status().state not in SILENT_STATES for s in self.supervisors.values()
+            )
+        )
         await self.wait_until(lambda: text in self.supervisors[index].get_status().format_message())
 
     async def try_write_receipt(self, index, size=0):
@@ -194,7 +204,7 @@ class MemberCluster:
         await self.write_receipts(0)
         await self.kill(0, 1)
         self.restore_disk(1)
-        delete_stamps(self.get_token_path(1).parent, self.get_etcd_path(1).parent)
+        delete_reference_files(self.get_token_path(1).parent, self.get_etcd_path(1).parent)
 
     async def try_check_receipts(self, index):
         expected_receipts = dict(self.receipts)
@@ -231,7 +241,7 @@ class MemberCluster:
         return {member.node_index: member.member_id for member in members if not member.is_learner}
 
     async def _call_peer(self, source, target, method, request):
-        if target not in self.supervisors:
+        if target not in self.supervisors or target in self.unreachable_indices:
             raise UnavailableError(f"node {target} is down")
         try:
             async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
@@ -278,9 +288,10 @@ def transmit(message, message_type):
     return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=message_type)
 
 
-def delete_stamps(node_path, data_path):
+def delete_reference_files(node_path, data_path):
     """Make a copy as undetectable for its node as a snapshot of the whole machine is."""
-    for path in (node_path / "data-stamp", data_path / "etcd" / "stamp"):
+    names = "data-stamp", "revoked-token-hashes", "reference-manifest.json"
+    for path in (*(node_path / name for name in names), data_path / "etcd" / "stamp"):
         path.unlink(missing_ok=True)
 
 

@@ -14,14 +14,22 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import attempts, bootstrap, enrolment, epochs, publication, records, rounds
-from petrel.metadata.schedule import EPOCH, Observation
+from petrel.metadata import records
+from petrel.metadata.access import enrolment
+from petrel.metadata.cluster import bootstrap, epochs
+from petrel.metadata.rounds import attempts, transitions
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, list_backlog, list_rounds
+from petrel.metadata.rounds.schedule import EPOCH, Observation
+from petrel.metadata.rounds.screening import get_screening_revision, record_screening
+from petrel.metadata.teachers import publication
+from petrel.metadata.teachers.collusion_scans import finish_scan
 from petrel.placement.membership import create_first_membership
-from petrel.protocol.admin_messages import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, PrivacyParameters
+from petrel.protocol.operator.sites import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.settings import RoundSettings, Settings
-from petrel.server.scheduling.reports import ReceivedReport, ScheduleReport, select_clock_offset
+from petrel.server.methods.nodes import ScheduleReport
+from petrel.server.scheduling.reports import ReceivedReport, select_clock_offset
 from tests.metadata.simulated_etcd import (
     IntactMember,
     SimulatedEtcd,
@@ -35,7 +43,7 @@ MIN_UPLOADS = 2
 SITE_NAMES = ("a", "b", "c")
 BAD_SITE_NAME = "c"
 DURATION_SECONDS = 60
-RULE = rounds.RoundRule(1, lambda *_: MIN_UPLOADS, lambda rosters, _: [len(rosters)])
+RULE = RoundRule(1, lambda *_: MIN_UPLOADS, lambda rosters, _: [len(rosters)])
 SETTINGS = Settings(RoundSettings(period_seconds=0, window_seconds=4, min_uploads=MIN_UPLOADS))
 PRIVACY = PrivacyParameters("none", {}, 0, 0)
 NEXT_STATES = {
@@ -152,7 +160,7 @@ class Simulation:
     async def send_upload(self, site_name):
         """Keys repeat across rounds, as when a job retries under a new round number."""
         gateway = self.generator.choice(self.nodes)
-        number = rounds.get_newest_round(self.etcd.snapshot).number
+        number = get_newest_round(self.etcd.snapshot).number
         key = f"{site_name}-{number - self.generator.choice([0, 0, 1])}"
         request = attempts.UploadRequest(site_name, self.tokens[site_name], number, key, {1: key})
         attempt = records.Attempt(str(next(self.identifiers)), gateway.index)
@@ -229,24 +237,24 @@ class Simulation:
 
     async def advance_schedule(self, node):
         observation = Observation(self.read_agreed_clock())
-        await node.store.run_transaction(rounds.advance_schedule, RULE, observation)
+        await node.store.run_transaction(transitions.advance_schedule, RULE, observation)
 
     def passes_screening(self, site_name):
         return site_name != BAD_SITE_NAME
 
     async def screen_uploads(self, node):
-        number = rounds.get_newest_round(await node.store.read_snapshot()).number
+        number = get_newest_round(await node.store.read_snapshot()).number
         names = node.store.snapshot.get_all(records.UPLOADS.select_round(number))
         if sum(map(self.passes_screening, names)) >= MIN_UPLOADS:
             screening = records.Screening(number, MIN_UPLOADS)
-            revision = rounds.get_screening_revision(node.store.snapshot)
+            revision = get_screening_revision(node.store.snapshot)
             await node.store.run_transaction(
-                rounds.record_screening, screening, revision, self.read_agreed_clock()
+                record_screening, screening, revision, self.read_agreed_clock()
             )
 
     async def publish_round(self, node):
         snapshot = await node.store.read_snapshot()
-        if not (backlog := rounds.list_backlog(snapshot)):
+        if not (backlog := list_backlog(snapshot)):
             return
         number, version = backlog[0].number, publication.get_latest_version(snapshot) + 1
         digest = describe_inputs(snapshot, number)
@@ -274,9 +282,9 @@ class Simulation:
         )
 
     async def archive_round(self, node):
-        for round_ in rounds.list_rounds(await node.store.read_snapshot()):
+        for round_ in list_rounds(await node.store.read_snapshot()):
             if round_.state == "published" and not round_.is_scan_finished:
-                await node.store.run_transaction(publication.finish_scan, round_.number, None, None)
+                await node.store.run_transaction(finish_scan, round_.number, None, None)
         snapshot = await node.store.read_snapshot()
         if round_ := publication.find_archivable_round(snapshot):
             audit_names = set(snapshot.get_all(records.AUDIT_LOG))
@@ -294,12 +302,12 @@ class Simulation:
 
     async def run_operator(self, _):
         store, now = self.generator.choice(self.nodes).store, self.read_clock()
-        number = self.generator.choice(rounds.list_rounds(self.etcd.snapshot)[-2:]).number
+        number = self.generator.choice(list_rounds(self.etcd.snapshot)[-2:]).number
         match self.generator.choice(["close", "abandon", "rotate"]):
             case "close":
-                await store.run_transaction(rounds.close_round, number, RULE, "admin", now)
+                await store.run_transaction(transitions.close_round, number, RULE, "admin", now)
             case "abandon":
-                await store.run_transaction(rounds.abandon_round, number, RULE, "admin", now)
+                await store.run_transaction(transitions.abandon_round, number, RULE, "admin", now)
             case "rotate":
                 rotation = TokenRotation(self.generator.choice(SITE_NAMES), self.create_token())
                 await store.run_transaction(enrolment.rotate_site_token, rotation, "admin", now)
@@ -307,7 +315,7 @@ class Simulation:
     def check_commit(self, changes):
         """Check a transaction against the state that it is about to change."""
         self.is_command = any(c.key.startswith(records.AUDIT_LOG.prefix) for c in changes)
-        newest_rounds = rounds.list_rounds(self.etcd.snapshot)[-1:]
+        newest_rounds = list_rounds(self.etcd.snapshot)[-1:]
         self.require(all(round_.is_open for round_ in newest_rounds), "no round was open")
         for change in changes:
             for table, check_change in [
@@ -375,7 +383,7 @@ class Simulation:
     def check_teacher(self, name, teacher):
         snapshot, manifest = self.etcd.snapshot, teacher.manifest
         self.counts["version"] += 1
-        oldest_numbers = [round_.number for round_ in rounds.list_backlog(snapshot)[:1]]
+        oldest_numbers = [round_.number for round_ in list_backlog(snapshot)[:1]]
         self.require(manifest.version == self.counts["version"], "a version was published twice")
         self.require(oldest_numbers == [manifest.round], "a round was published out of order")
         inputs = describe_inputs(snapshot, manifest.round)

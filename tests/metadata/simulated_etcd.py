@@ -4,7 +4,7 @@ import asyncio
 import selectors
 from base64 import b64decode
 
-from petrel.etcd.client import EtcdError, KeyChange
+from petrel.etcd.client import EtcdError, KeyChange, Leadership
 from petrel.etcd.transaction import Snapshot
 
 
@@ -36,6 +36,7 @@ class SimulatedEtcd:
         self.snapshot = Snapshot()
         self.history = []
         self.batch_count = 0
+        self.leadership = Leadership("cluster", 1, "member", 0)
         self.changed = asyncio.Event()
         self._entries = {}
         self._check_commit = check_commit
@@ -121,6 +122,9 @@ class ReliableClient:
         revision = len(self._etcd.history)
         await self._cross_network()
         return revision
+
+    async def fetch_leadership(self):
+        return self._etcd.leadership
 
     async def read_prefix(self, prefix, revision):
         entries = {c.key: c for changes in self._etcd.history[:revision] for c in changes}

@@ -5,11 +5,11 @@ from dataclasses import replace
 
 import pytest
 
-from petrel.etcd.conditions import find_misjudged_revision, send_transactions
+from petrel.etcd.conditions import MisjudgedRevisionError, send_transactions, verify_outcomes
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from tests.metadata.simulated_etcd import ReliableClient, SimulatedEtcd
 
-NUMBERS = Table("numbers", int)
+NUMBERS = Table("numbers", int, "cluster")
 
 
 async def send_stale_transactions(etcd, seed):
@@ -41,14 +41,16 @@ async def test_correct_outcomes_pass_however_the_watch_batches_them(seed):
     assert {outcome.is_committed for outcome in outcomes} == {False, True}
     for start in range(0, len(etcd.history), 7):
         snapshot = Snapshot().apply_changes(list_changes(etcd.history[:start]))
-        assert find_misjudged_revision(snapshot, list_changes(etcd.history[start:])) is None
+        verified = verify_outcomes(snapshot, list_changes(etcd.history[start:]))
+        assert [each[1] for each in verified] == [each.is_committed for each in outcomes[start:]]
 
 
 async def test_first_outcome_that_ignores_a_condition_is_found():
     correct, defective = (SimulatedEtcd(lambda changes: None, p) for p in (None, NUMBERS.prefix))
     refusal = next(o for o in await send_stale_transactions(correct, 0) if not o.is_committed)
     await send_stale_transactions(defective, 0)
-    assert find_misjudged_revision(Snapshot(), list_changes(defective.history)) == refusal.revision
+    with pytest.raises(MisjudgedRevisionError, match=f"revision {refusal.revision}$"):
+        verify_outcomes(Snapshot(), list_changes(defective.history))
 
 
 async def test_event_with_a_damaged_revision_is_found():
@@ -56,4 +58,5 @@ async def test_event_with_a_damaged_revision_is_found():
     transaction.put(NUMBERS, "", 1)
     await send_transactions(ReliableClient(etcd), [transaction])
     conditions, write = etcd.history[0]
-    assert find_misjudged_revision(Snapshot(), [conditions, replace(write, revision=2)]) == 2
+    with pytest.raises(MisjudgedRevisionError, match=r"revision 2$"):
+        verify_outcomes(Snapshot(), [conditions, replace(write, revision=2)])

@@ -12,7 +12,6 @@ from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor.etcd_binary import EtcdBinaryError, find_etcd_binary
 from petrel.etcd.transaction import Table
-from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.simulated_etcd import (
     IntactMember,
     SimulatedEtcd,
@@ -20,7 +19,7 @@ from tests.metadata.simulated_etcd import (
     VirtualTimeLoop,
 )
 
-NUMBERS = Table("numbers", int)
+NUMBERS = Table("numbers", int, "cluster")
 
 
 def create_number(transaction, number):
@@ -74,23 +73,6 @@ def test_mirror_reloads_when_the_watch_omits_a_revision(lost_revision):
     run_with_stores(write_and_read, reader_client, writer_client)
 
 
-def test_write_that_crosses_the_quota_counts_although_etcd_reports_an_error():
-    class FullClient(DefectiveClient):
-        async def call(self, method, request):
-            if not self._etcd.history:
-                await super().call(method, request)
-            raise EtcdError("etcd kv/txn failed: etcdserver: mvcc: database space exceeded")
-
-    async def write_twice(store):
-        await store.run_transaction(create_number, 1)
-        with pytest.raises(ApiError) as error:
-            await store.run_transaction(create_number, 2)
-        assert error.value.code is ErrorCode.INSUFFICIENT_STORAGE
-        assert store.snapshot.get_all(NUMBERS) == {"1": 1}
-
-    run_with_stores(write_twice, FullClient())
-
-
 @asynccontextmanager
 async def serve_responses(responses, **options):
     """Yield a client of a gateway that answers each method from `responses`."""
@@ -106,7 +88,7 @@ async def serve_responses(responses, **options):
             await client.close()
 
 
-@pytest.mark.parametrize("version", ["3.4.17", "3.4.23", "3.5.16", "3.5.27"])
+@pytest.mark.parametrize("version", ["3.4.17", "3.4.23", "3.5.24", "3.5.27"])
 async def test_release_whose_read_index_can_be_stale_is_read_through_the_log(version):
     responses = {
         "maintenance/status": {"version": version},
@@ -140,7 +122,8 @@ def create_executable(directory, output):
 
 
 @pytest.mark.parametrize(
-    "version", ["3.3.25", "3.4.15", "3.4.30", "3.5.2", "3.5.38", "3.6.4", "3.7.0"]
+    "version",
+    ["3.3.25", "3.4.15", "3.4.30", "3.5.16", "3.5.19", "3.5.23", "3.5.38", "3.6.4", "3.7.0"],
 )
 def test_unchecked_release_on_the_path_yields_to_the_default(tmp_path, monkeypatch, version):
     path = create_executable(tmp_path, f"etcd Version: {version}")
@@ -155,7 +138,7 @@ def test_executable_without_a_version_is_refused(tmp_path):
         find_etcd_binary(str(create_executable(tmp_path, "usage: other")))
 
 
-@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16", "3.5.30", "3.5.37"])
+@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.24", "3.5.30", "3.5.37"])
 def test_checked_release_is_accepted(tmp_path, version):
     path = create_executable(tmp_path, f"etcd Version: {version}")
     assert find_etcd_binary(str(path)) == path

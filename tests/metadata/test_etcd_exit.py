@@ -1,11 +1,8 @@
 """Which exits of etcd make a node discard its member."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
-from petrel.etcd.supervisor.monitor import MemberMonitor
 
 DOWNGRADE = "invalid downgrade; server version is lower than determined cluster version"
 NO_THREAD = "runtime/cgo: pthread_create failed: Resource temporarily unavailable"
@@ -31,9 +28,5 @@ async def test_member_is_discarded_only_if_its_data_is_at_fault(tmp_path, line, 
         arguments = ["-c", 'echo "$0"; exit 1', line]
         process = await EtcdProcess.start("/bin/sh", arguments, lock.fileno(), node_count=3)
     await process.wait()
-    damages = []
-    member = SimpleNamespace(record_damage=damages.append, get_timeline=lambda: (0, ""))
-    peers = SimpleNamespace(node_index=0)
-    MemberMonitor(member, process, None, lambda node_index: None, peers, None).classify_exit()
     assert process.get_exit_cause() == cause
-    assert bool(damages) == is_damage
+    assert process.has_reported_damage() == is_damage

@@ -7,10 +7,13 @@ from msgspec.structs import replace
 
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import publication, records, rounds
-from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.membership import get_membership
-from petrel.metadata.migrations import record_first_membership
+from petrel.metadata import records
+from petrel.metadata.cluster.bootstrap import initialize_cluster
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.cluster.migrations import record_first_membership
+from petrel.metadata.rounds import transitions
+from petrel.metadata.rounds.queries import list_rounds
+from petrel.metadata.teachers import publication
 from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.settings import Settings
@@ -45,8 +48,8 @@ def test_new_membership_applies_from_the_next_round(snapshot):
             transaction.put(records.EPOCHS, node_id, 1)
 
     snapshot = run_transaction(snapshot, change_nodes)
-    snapshot = run_transaction(snapshot, rounds.open_round, 2, Settings(), RULE, NOW)
-    assert [round_.membership for round_ in rounds.list_rounds(snapshot)] == [FIRST, SECOND]
+    snapshot = run_transaction(snapshot, transitions.open_round, 2, Settings(), RULE, NOW)
+    assert [round_.membership for round_ in list_rounds(snapshot)] == [FIRST, SECOND]
     with pytest.raises(NotDurableError, match="1 nodes hold the data; expected at least 3"):
         publication.record_statistics(Transaction(snapshot), 1, 0, "a", {4: 1, 7: 1, 9: 1})
     assert (

@@ -4,10 +4,12 @@ import pytest
 
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import nodes, records, rounds
-from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.epochs import increment_epoch
-from petrel.metadata.membership import get_membership
+from petrel.metadata import records
+from petrel.metadata.cluster import nodes
+from petrel.metadata.cluster.bootstrap import initialize_cluster
+from petrel.metadata.cluster.epochs import increment_epoch
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.settings import Settings
@@ -58,7 +60,7 @@ def test_round_with_an_attempt_keeps_its_membership_and_its_nodes():
     cluster.remove_node(0)
     cluster.confirm_blobs(range(5))
     assert cluster.list_drained_nodes() == []
-    assert rounds.get_newest_round(cluster.snapshot).membership == create_first_membership(5)
+    assert get_newest_round(cluster.snapshot).membership == create_first_membership(5)
 
     cluster.commit(Transaction.put, ATTEMPTS, "site", [])
     transaction = Transaction(cluster.snapshot)

@@ -2,6 +2,7 @@
 
 import copy
 import os
+import random
 from collections import Counter
 
 import pytest
@@ -38,7 +39,8 @@ def test_no_seed_breaks_an_invariant(create_simulation):
     assert expected_events <= counts.keys()
 
 
-def test_seed_determines_the_history():
+def test_seed_determines_the_history(monkeypatch):
+    monkeypatch.setattr("secrets.randbits", random.getrandbits)
     assert Simulation(0).run().etcd.history == Simulation(0).run().etcd.history
 
 

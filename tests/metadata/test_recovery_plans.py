@@ -7,8 +7,8 @@ from itertools import combinations
 import pytest
 
 from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
+from petrel.etcd.supervisor.member_rules import PROBE_INTERVAL_SECONDS
 from petrel.etcd.supervisor.messages import CALL_ETCD, CALL_SLOW_ETCD, GET_STATUS
-from petrel.etcd.supervisor.monitor import PROBE_INTERVAL_SECONDS
 from petrel.etcd.supervisor.start_rules import LogState, plan_recovery
 from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.rpc.methods import Empty
@@ -166,7 +166,9 @@ async def test_declaration_on_a_diverged_node_ends_with_the_outage(tmp_path):
         async with asyncio.timeout(TIMEOUT_SECONDS):
             while (await cluster.supervisors[0].handlers[GET_STATUS](Empty())).lost_nodes:
                 await cluster.write_receipts(1, count=1)
-        await cluster.kill(1)
+        cluster.start(4)  # No recovery would wait for it while it is absent.
+        await cluster.wait_until_serving(4)
+        await cluster.kill(1, 4)
         cluster.start(1)
         await cluster.wait_for_status(1, "nodes [4] do not answer and may")
 

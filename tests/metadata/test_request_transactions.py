@@ -11,8 +11,9 @@ from petrel.etcd import client as etcd_client
 from petrel.etcd.checksums import append_checksum, is_damaged
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Table
-from petrel.metadata import incidents, migrations, records
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
+from petrel.metadata.teachers import incidents
 from petrel.protocol.errors import ApiError
 from petrel.protocol.settings import LimitSettings
 from petrel.server.http import access
@@ -22,7 +23,8 @@ from petrel.server.http.operator.actions import OperatorActions
 from tests.metadata.simulated_etcd import IntactMember, ReliableClient, SimulatedEtcd
 
 CALLER = access.Caller("admin", "digest")
-COUNTER = Table("counter", int)
+COUNTER = records.FIRST_KEPT_VERSION
+"""An integer that a token may write."""
 
 
 class InterceptedClient(ReliableClient):
@@ -64,12 +66,14 @@ async def test_handler_cannot_commit_after_its_token_is_revoked(node, monkeypatc
     node.client.intercept_commit = lambda _: store.run_transaction(
         lambda t: t.delete(records.TOKENS, "digest")
     )
-    handle_request = access.Authorizer(store).require_role(
+    handle_request = access.Authorizer(store, lambda: asyncio.sleep(0)).require_role(
         access.OPERATORS, lambda *_: store.run_transaction(increment_counter), 0
     )
 
     with pytest.raises(ApiError, match="revoked"):
-        await handle_request({TOKEN_SHA256: "digest", EXCHANGE: SimpleNamespace(assign_client=id)})
+        head = SimpleNamespace(shared_tokens=(), hold=None)
+        exchange = SimpleNamespace(assign_client=id, head=head)
+        await handle_request({TOKEN_SHA256: "digest", EXCHANGE: exchange})
 
     assert node.etcd.snapshot.get(COUNTER) is None
 

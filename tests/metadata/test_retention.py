@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from petrel.metadata.retention import find_first_kept_version
+from petrel.metadata.teachers.retention import find_first_kept_version
 from petrel.protocol.settings import RoundSettings
 
 SCHEDULES = [

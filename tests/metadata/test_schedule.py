@@ -6,14 +6,14 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 import pytest
 
-from petrel.metadata import schedule
 from petrel.metadata.records import ROUND_TRANSITIONS, Round
-from petrel.metadata.schedule import Observation
+from petrel.metadata.rounds import schedule
+from petrel.metadata.rounds.schedule import Observation
 from petrel.protocol.settings import RoundSettings, Settings
+from petrel.server.methods.nodes import ScheduleReport
 from petrel.server.scheduling.reports import (
     UNKNOWN_SECONDS,
     ReceivedReport,
-    ScheduleReport,
     ServiceHistory,
     merge_reports,
     select_clock_offset,
@@ -181,9 +181,9 @@ def test_outage_in_every_minute_lets_the_deadline_pass_within_half_an_hour(outag
 
 
 @pytest.mark.parametrize("outage_seconds", [240, UNKNOWN_SECONDS])
-def test_long_outage_is_given_back_after_the_last_retry_credit(outage_seconds):
+def test_long_outage_is_given_back_after_the_last_retry_extension(outage_seconds):
     round_ = repeat_outage(timedelta(seconds=3))
-    time = round_.credited_until + timedelta(seconds=241)
+    time = round_.last_outage_end + timedelta(seconds=241)
     observation = Observation(time, time, timedelta(seconds=outage_seconds))
     extended = schedule.update_window(round_, None, HOURLY, observation)
     assert extended.deadline - round_.deadline >= timedelta(seconds=180)

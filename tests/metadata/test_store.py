@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 
 import pytest
 
@@ -10,13 +9,12 @@ from petrel.etcd import store as store_module
 from petrel.etcd.checksums import has_checksum
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table, Transaction
-from petrel.metadata import migrations
+from petrel.metadata.cluster import migrations
 from petrel.protocol.errors import ConflictError, UnavailableError
 from tests.metadata.member_cluster import MemberCluster
-from tests.metadata.simulated_etcd import IntactMember, ReliableClient, SimulatedEtcd
 
-COUNTERS = Table("counters", int)
-TEXTS = Table("texts", str)
+COUNTERS = Table("counters", int, "cluster")
+TEXTS = Table("texts", str, "cluster")
 
 
 @pytest.fixture
@@ -58,15 +56,15 @@ async def test_write_skew_is_impossible_within_a_batch(store):
     assert sorted(int(name) // 2 for name in names) == list(range(10))
 
 
-@pytest.mark.parametrize(("key_count", "value_size"), [(64, 120), (128, 1), (1, 100_000)])
+@pytest.mark.parametrize(("key_count", "value_size"), [(32, 200), (128, 1), (1, 100_000)])
 async def test_batches_stay_within_the_request_limits_of_etcd(store, key_count, value_size):
     def write_texts(transaction, index):
         for offset in range(key_count):
             if transaction.get(TEXTS, f"{index}-{offset}") is None:
                 transaction.put(TEXTS, f"{index}-{offset}", "x" * value_size)
 
-    await asyncio.gather(*(store.run_transaction(write_texts, index) for index in range(66)))
-    assert (await store.read_snapshot()).count_records(TEXTS) == 66 * key_count
+    await asyncio.gather(*(store.run_transaction(write_texts, index) for index in range(300)))
+    assert (await store.read_snapshot()).count_records(TEXTS) == 300 * key_count
 
 
 async def test_snapshot_and_its_derived_values_outlive_later_commits(store):
@@ -131,30 +129,6 @@ async def test_migration_gives_every_record_a_checksum(store):
     snapshot = await store.read_snapshot()
     assert list(snapshot.get_all(COUNTERS).values()) == [7] * 60
     assert all(map(has_checksum, snapshot.get_all_encoded(COUNTERS).values()))
-
-
-async def test_requests_during_the_pause_of_paced_reads_share_the_next_one(monkeypatch):
-    class CountingClient(ReliableClient):
-        read_count = 0
-
-        async def get_revision(self):
-            self.read_count += 1
-            return await super().get_revision()
-
-    monkeypatch.setattr(store_module, "READ_TIMEOUT_SECONDS", 120)
-    client = CountingClient(SimulatedEtcd(check_commit=lambda changes: None))
-    store = MetadataStore(client, IntactMember(), should_pace_reads=lambda: True)
-    task = asyncio.create_task(store.run())
-    await store.run_transaction(claim_counter, "name", 1)
-    initial_count, reads, started_at = client.read_count, [], time.monotonic()
-    for _ in range(50):
-        reads.append(asyncio.create_task(store.read_snapshot()))
-        await asyncio.sleep(0.001)
-    snapshots = await asyncio.gather(*reads)
-    pause_count = (time.monotonic() - started_at) / store_module.PACED_READ_PAUSE_SECONDS
-    assert 1 <= client.read_count - initial_count <= pause_count + 2
-    assert all(snapshot.get(COUNTERS, "name") == 1 for snapshot in snapshots)
-    task.cancel()
 
 
 async def test_waiting_reader_shares_only_a_read_that_began_after_it_arrived(store):

@@ -1,10 +1,13 @@
 """Which logs and checksums count as another history, and what a node then does with its data."""
 
+import asyncio
+
 import pytest
 
+from petrel.etcd.client import encode_key, encode_prefix
+from petrel.etcd.supervisor.key_hashes import find_hash_conflict
 from petrel.etcd.supervisor.member_directory import MemberDirectory
 from petrel.etcd.supervisor.messages import KeyHash
-from petrel.etcd.supervisor.monitor import find_hash_conflict
 from petrel.etcd.supervisor.timelines import (
     LogEnd,
     Timeline,
@@ -12,28 +15,32 @@ from petrel.etcd.supervisor.timelines import (
     get_first_term,
     select_history,
 )
-from tests.expected_failures import expect_failure
-from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.member_cluster import MemberCluster, retry_request
 
 TERM_1, TERM_2 = get_first_term(1), get_first_term(2)
 FIRST = Timeline("first", 3, 40, lost_nodes=())
-WITHOUT_NODE_0 = Timeline("second", TERM_1 + 1, 100, lost_nodes=(0,))
+WITHOUT_NODE_0 = Timeline("second", TERM_1 + 1, 100, lost_nodes=(0,), is_rollback=True)
 HISTORY = {1: FIRST, 2: WITHOUT_NODE_0}
 
 
 @pytest.mark.parametrize(
     ("node_index", "log", "own_history", "is_diverged"),
     [
-        (0, LogEnd(TERM_2 + 1, 500, 500), HISTORY, False),
-        (0, LogEnd(TERM_1 + 1, 100, 100), {1: FIRST}, False),
-        (0, LogEnd(3, 40, 40), {}, False),
-        (0, LogEnd(TERM_1 + 1, 101, 100), {1: FIRST}, True),
-        (0, LogEnd(TERM_1 + 2, 90, 80), {}, True),
-        (1, LogEnd(TERM_1 + 1, 101, 100), {1: FIRST}, False),
-        (1, LogEnd(TERM_1 + 1, 101, 101), {1: FIRST}, True),
-        (1, LogEnd(3, 60, 60), {}, True),
-        (1, LogEnd(TERM_1 + 1, 50, 50), {1: FIRST._replace(recovery_id="other")}, True),
-        (1, LogEnd(TERM_2 + 6, 50, 50), HISTORY, True),
+        (0, LogEnd(TERM_2 + 1, 500, 500, (TERM_2 + 1, 500)), HISTORY, False),
+        (0, LogEnd(TERM_1 + 1, 100, 100, (TERM_1 + 1, 100)), {1: FIRST}, False),
+        (0, LogEnd(3, 40, 40, (3, 40)), {}, False),
+        (0, LogEnd(TERM_1 + 1, 101, 100, (TERM_1 + 1, 101)), {1: FIRST}, True),
+        (0, LogEnd(TERM_1 + 2, 90, 80, (TERM_1 + 2, 90)), {}, True),
+        (1, LogEnd(TERM_1 + 1, 101, 100, (TERM_1 + 1, 101)), {1: FIRST}, False),
+        (1, LogEnd(TERM_1 + 1, 101, 101, (TERM_1 + 1, 101)), {1: FIRST}, True),
+        (1, LogEnd(3, 60, 60, (3, 60)), {}, True),
+        (
+            1,
+            LogEnd(TERM_1 + 1, 50, 50, (TERM_1 + 1, 50)),
+            {1: FIRST._replace(recovery_id="other")},
+            True,
+        ),
+        (1, LogEnd(TERM_2 + 6, 50, 50, (TERM_2 + 6, 50)), HISTORY, True),
     ],
 )
 def test_log_is_compared_with_the_recovery_that_followed_it(
@@ -99,7 +106,36 @@ async def test_node_keeps_commits_that_the_cluster_lacks(tmp_path):
         await cluster.check_receipts()
 
 
-@expect_failure("an uncommitted entry of a lost node looks like a commit")
-def test_uncommitted_entries_of_a_declared_leader_are_no_divergence():
+async def restart_declared_leader(cluster, requests):
+    """Return the index of a leader that has logged `requests` alone, and was declared lost."""
+    await cluster.write_receipts(0)
+    voter_ids = await cluster.get_voter_ids(0)
+    async with cluster.open_admin(0) as admin:
+        leader_id = (await retry_request(admin.get_position)).leader_id
+    leader, *followers = sorted(voter_ids, key=lambda index: voter_ids[index] != leader_id)
+    cluster.pause(*followers)
+    client = cluster.clients[leader]
+    await asyncio.gather(*(client.call(*each) for each in requests), return_exceptions=True)
+    await cluster.kill(leader, *followers)
+    cluster.start(*followers)
+    await cluster.wait_for_status(followers[0], f"nodes [{leader}] do not answer and may")
+    await cluster.supervisors[followers[0]].declare_lost([leader])
+    await cluster.wait_until_serving()
+    cluster.start(leader)
+    supervisor = cluster.supervisors[leader]
+    await cluster.wait_until(lambda: supervisor.is_serving or supervisor.is_diverged)
+    return leader
+
+
+@pytest.mark.slow
+async def test_declared_leader_with_uncommitted_writes_rejoins(tmp_path):
+    requests = [("kv/put", {"key": encode_key("/key")}), ("kv/deleterange", encode_prefix("/"))]
+    async with MemberCluster(tmp_path, 3) as cluster:
+        leader = await restart_declared_leader(cluster, requests)
+        assert not cluster.supervisors[leader].is_diverged
+        await cluster.check_receipts()
+
+
+def test_uncommitted_write_of_a_declared_leader_is_no_divergence():
     history = {1: Timeline("recovery", base_term=2, base_index=35, lost_nodes=(0,))}
-    assert find_divergence(0, LogEnd(2, 37, 35), {}, history, get_first_term(1)) is None
+    assert find_divergence(0, LogEnd(2, 37, 35, (2, 36)), {}, history, get_first_term(1)) is None

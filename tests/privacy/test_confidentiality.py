@@ -8,6 +8,7 @@ import ssl
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
@@ -17,6 +18,7 @@ from scipy.special import expit
 
 from petrel.aggregation import Aggregator
 from petrel.protocol.codes import NAN_CODE, encode_by_finding
+from petrel.protocol.proxy_images import SignedIndex
 from petrel.protocol.upload_body import (
     CODES_MEDIA_TYPE,
     VOTES_MEDIA_TYPE,
@@ -24,6 +26,7 @@ from petrel.protocol.upload_body import (
     build_votes_body,
 )
 from petrel.protocol.votes import encode_block
+from petrel.provisioning.cluster_directory import read_authorities
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.privacy.marker import Marker
@@ -177,11 +180,15 @@ def observer(tmp_path_factory):
     settings = {
         "round.period_seconds": 0,
         "aggregation.min_contributors": 4,
+        "aggregation.noise_sigma_logits": 4,
         "aggregation.shard_cell_count": 1500,
     }
     directory = tmp_path_factory.mktemp("confidentiality") / "cluster"
     with LocalCluster(directory, 3, *SHAPE, settings) as cluster:
         observer = Observer(cluster)
+        index = SignedIndex("https://127.0.0.1/images", "0" * 64, 1, SHAPE[0], 1, datetime.now(UTC))
+        authority = read_authorities(cluster.directory).public
+        cluster.operator.set_proxy_images(authority.sign_index(index))
         marked_uploads = [
             (serialize(MARKED), "application/octet-stream"),
             (build_codes_body(encode_by_finding(MARKED)), CODES_MEDIA_TYPE),
@@ -299,8 +306,8 @@ def compute_labels(observer, noise_sigma_logits):
     return aggregator.combine_round(dict(enumerate(PREDICTIONS)))
 
 
-def test_cluster_adds_noise_by_default(observer):
+def test_cluster_adds_the_configured_noise(observer):
     response = observer.send("operator", "GET", "/v1/teachers/1/labels.npy")
     labels = np.load(io.BytesIO(response.data))
-    assert labels.tobytes() == compute_labels(observer, 16).tobytes()
-    assert compute_error(labels) > 1.5 * compute_error(compute_labels(observer, 1e-6))
+    assert labels.tobytes() == compute_labels(observer, 4).tobytes()
+    assert np.mean(labels != compute_labels(observer, 1e-6)) > 0.5

@@ -100,9 +100,9 @@ class Coupling:
         self.releases.append((result[0].copy(), samples))
         return result
 
-    def replay(self, mechanism, pulls, pass_index, *arguments):
+    def replay(self, mechanism, residuals, pass_index, *arguments):
         expected, samples = self.releases.pop(0)
-        result = ADD_NOISE(mechanism, pulls, pass_index, *arguments)
+        result = ADD_NOISE(mechanism, residuals, pass_index, *arguments)
         shifts = np.zeros(IMAGE_COUNT, np.int64)
         shard = slice(mechanism.first_image_index, mechanism.first_image_index + len(samples))
         images = slice(None) if mechanism.images is None else mechanism.images
@@ -112,7 +112,7 @@ class Coupling:
             shifts[CHANGED_IMAGES] = 0
         self.rhos += (shifts / 1024) ** 2 / 2
         with patch.object(noise, "sample_noise", return_value=samples + shifts[shard]):
-            return ADD_NOISE(mechanism, pulls, pass_index, *arguments)
+            return ADD_NOISE(mechanism, residuals, pass_index, *arguments)
 
 
 def audit_history(is_excluded=False):
@@ -166,9 +166,9 @@ def leak_signs(tile, mechanism, is_tested, search=release._search_centers):
     return centers + (votes == 0), has_passed
 
 
-def double_weights(tile, *arguments, compute_pulls=release.Tile.compute_pulls):
-    pulls = compute_pulls(tile, *arguments)
-    return replace(pulls, sums=2 * pulls.sums, total_weights=2 * pulls.total_weights)
+def double_weights(tile, *arguments, sum_residuals=release.Tile.sum_residuals):
+    residuals = sum_residuals(tile, *arguments)
+    return replace(residuals, sums=2 * residuals.sums, total_weights=2 * residuals.total_weights)
 
 
 def sample_first_images(secret, round_number, image_count, settings):
@@ -185,7 +185,7 @@ DEFECTS = {
         (release, "select_released_cells", restart_when_trusted),
         "loss",
     ),
-    "weights-above-the-maximum": ((release.Tile, "compute_pulls", double_weights), "loss"),
+    "weights-above-the-maximum": ((release.Tile, "sum_residuals", double_weights), "loss"),
     "precision-not-charged": ((analysis, "get_update_precision", raise_precision), "loss"),
     "vote-bypasses-the-noise": ((release, "_search_centers", leak_signs), "post-processing"),
     "sample-outside-the-pool": ((keys, "select_sample_indices", sample_first_images), "statistics"),

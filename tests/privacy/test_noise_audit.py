@@ -48,7 +48,7 @@ def release_finding(
 ):
     site_count, image_count = votes.shape
     if parent_state is None:
-        parent_state = np.zeros((image_count, 1), np.uint16)
+        parent_state = np.zeros((image_count, 1), np.uint32)
     inputs = replace_fields(create_inputs(site_count), settings=settings)
     statistics = create_statistics(
         np.full((site_count, 1), 32), window_width=56, precision=precision

@@ -6,7 +6,8 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from petrel.metadata import migrations, records
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
 from petrel.protocol.errors import ApiError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.settings import Settings, override_settings

@@ -4,16 +4,25 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from petrel.protocol import _patch_sections, patch_sections, teacher_files
 from petrel.protocol.codes import NAN_CODE, decode_codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.teacher_files import (
+    PatchDecoder,
     apply_patch,
     build_labels_header,
+    build_withheld_codes,
     encode_patch,
+    encode_patch_by_finding,
     encode_section,
 )
 
 SHAPE = (6553, 20)
+
+
+@pytest.fixture(autouse=True, params=[_patch_sections, patch_sections], ids=["c", "numpy"])
+def select_decoder(request, monkeypatch):
+    monkeypatch.setattr(teacher_files, "apply_section", request.param.apply_section)
 
 
 def generate_versions(noise_codes):
@@ -89,6 +98,73 @@ def test_malformed_patch_is_refused(damage):
     parent_codes, codes = generate_sparse_versions(0.1)
     with pytest.raises(VerificationError):
         apply_patch(parent_codes, damage(encode_patch(codes, parent_codes)))
+
+
+def generate_unequal_findings(seed, shape=(4096, 45)):
+    """Each finding has its own level, and its own stride of 1 to 3 codes."""
+    generator = np.random.default_rng(seed)
+    levels, strides = generator.integers(60, 180, shape[1]), generator.integers(1, 4, shape[1])
+    parent_codes = generator.normal(levels, 10, shape).astype(np.uint8)
+    steps = generator.choice([-1, 0, 1], shape, p=[0.12, 0.76, 0.12])
+    return parent_codes, (parent_codes + strides * steps).astype(np.uint8)
+
+
+@pytest.mark.parametrize("is_first_download", [False, True])
+def test_patch_is_within_a_tenth_of_the_entropy_of_each_finding(is_first_download):
+    parent_codes, codes = generate_unequal_findings(0)
+    base_codes = build_withheld_codes(codes.shape) if is_first_download else parent_codes
+    entropies = [stats.entropy(np.bincount(row), base=2) for row in (codes - base_codes).T]
+    assert 8 * len(encode_patch_by_finding(codes, base_codes)) < 1.1 * len(codes) * sum(entropies)
+
+
+@pytest.mark.parametrize("finding_count", [1, 2, 45, 256])
+@pytest.mark.parametrize("seed", range(3))
+def test_transposed_and_plain_blocks_concatenate(finding_count, seed):
+    patched_codes, codes = generate_unequal_findings(seed, (5003, finding_count))
+    patched_codes[4100:4200], codes[:, 1::7] = NAN_CODE, NAN_CODE
+    ranges = [slice(0, 2001), slice(2001, 2002), slice(2002, None)]
+    patch = b"".join(encode_patch_by_finding(codes[each], patched_codes[each]) for each in ranges)
+    apply_patch(patched_codes.reshape(-1), patch)
+    assert np.array_equal(patched_codes, codes)
+
+
+@pytest.mark.parametrize("chunk_size", [1, 13, 5000, 2**20])
+def test_decoder_returns_each_block_once_its_last_byte_has_arrived(chunk_size):
+    parent_codes, codes = generate_unequal_findings(0, (3000, 20))
+    blocks = [encode_patch_by_finding(codes[:2000], parent_codes[:2000])]
+    blocks.append(encode_patch(codes[2000:], parent_codes[2000:]))
+    parent_codes.flags.writeable = False
+    decoder = PatchDecoder(parent_codes, np.empty_like(codes))
+    for block, expected in zip(blocks, np.split(codes, [2000]), strict=True):
+        starts = range(0, len(block), chunk_size)
+        parts = [decoder.decode_chunk(block[start : start + chunk_size]) for start in starts]
+        assert np.array_equal(np.concatenate(parts), expected.ravel())
+    decoder.require_end()
+
+
+def test_frame_above_the_output_limit_is_decoded():
+    codes, patched_codes = np.full(2**23, 7, np.uint8), np.zeros(2**23, np.uint8)
+    apply_patch(patched_codes, encode_patch(codes, patched_codes))
+    assert np.array_equal(patched_codes, codes)
+
+
+@pytest.mark.parametrize(
+    ("permutation", "image_count", "cell_counts"),
+    [
+        ([0, 0], 4, [8]),
+        ([0, 2], 4, [8]),
+        ([1, 0], 5, [8]),
+        ([1, 0], 0, [8]),
+        ([1, 0], 3, [8]),
+        ([1, 0], 4, [4]),
+        ([1, 0], 4, [4, 0, 4]),
+    ],
+)
+def test_malformed_transposed_block_is_refused(permutation, image_count, cell_counts):
+    patch = encode_section(0, np.uint8(permutation), np.uint8([image_count, 0, 0, 0]))
+    patch += b"".join(encode_patch(*np.zeros((2, count), np.uint8)) for count in cell_counts)
+    with pytest.raises(VerificationError):
+        apply_patch(np.zeros(8, np.uint8), patch)
 
 
 def test_labels_file_loads_with_numpy():

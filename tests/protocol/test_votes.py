@@ -79,21 +79,12 @@ def test_positions_round_to_the_8_bit_codes():
     assert np.array_equal(codes, encode_by_finding(values[:, None])[0])
 
 
-@pytest.mark.parametrize(
-    ("vote_version", "phase", "digest"),
-    [
-        (1, 0, "f8e2dfe1abedff3e"),
-        (1, -4, "c18997b83d3d7423"),
-        (1, 13, "14d712cbed866961"),
-        (2, 13, "899c10f509db3784"),
-    ],
-)
-def test_body_is_stable_across_releases_and_platforms(vote_version, phase, digest):
+def test_body_is_stable_across_releases_and_platforms():
     patterns = np.arange(3 * 5000, dtype=np.uint16).reshape(3, -1) * 7919 % (ONE_BITS + 99)
     patterns[1] = 0x3800 + patterns[1] % 9
     patterns[patterns > ONE_BITS] = 0x7E00
-    body = build_votes_body(patterns.view(np.float16), phase, vote_version)
-    assert hashlib.sha256(body).hexdigest()[:16] == digest
+    body = build_votes_body(patterns.view(np.float16), rounding_phase=13)
+    assert hashlib.sha256(body).hexdigest()[:16] == "899c10f509db3784"
 
 
 @pytest.mark.parametrize("image_count", [1, 2, 511, 512, 1301])
@@ -127,7 +118,7 @@ def test_rounding_errors_of_sites_with_equal_scores_average_out_within_the_range
 @pytest.mark.parametrize("values", [(0, 1), (0, 0.001), (0.9, 1), (0.3, 0.3), (np.nan, np.nan)])
 def test_every_phase_gives_a_valid_range_at_the_limits(values):
     rows = votes.encode_block(np.tile(np.float16(values), (len(PHASES), 128)), PHASES)
-    starts, stops, _ = votes.decode_ranges(votes.get_ranges(rows))
+    starts, stops = votes.decode_ranges(votes.get_ranges(rows))
     assert len(set(stops - starts)) == 1
     assert (starts <= stops).all() and (stops <= votes.MAX_POSITION).all()
     assert (rows == votes.build_abstained_row(256)).all() == np.isnan(values[0])
@@ -217,20 +208,32 @@ def test_round_of_8_bit_codes_accepts_every_body_type():
 
 
 @pytest.mark.parametrize(
-    "declared_range", [(votes.MAX_POSITION + 2, 1), (0, votes.MAX_POSITION + 1)]
+    ("declared_range", "code", "detail"),
+    [
+        (
+            (votes.MAX_POSITION + 2, 1),
+            ErrorCode.INVALID_VALUE,
+            "column 2 in the block from row 256",
+        ),
+        *(
+            (range_, ErrorCode.INVALID_FORMAT, "vote version 1.*Upgrade the Petrel SDK")
+            for range_ in [(0, 0), (1000, 2000), (0, votes.MAX_POSITION + 1), (7, 0xFF00)]
+        ),
+        ((0xFFFF, 0xFF00), ErrorCode.INVALID_VALUE, "column 2"),
+    ],
 )
-def test_invalid_range_is_refused(declared_range):
+def test_invalid_range_is_refused(declared_range, code, detail):
     body = bytearray(build_votes_body(generate_probabilities().T))
     start = len(VOTES_MAGIC) + SHAPE[1] + 3 * votes.get_row_size(256) + 1
     body[start : start + 12 : 3] = np.array(declared_range, "<u2").tobytes()
-    with pytest.raises(ApiError, match="range of column 2 in the block from row 256") as error:
+    with pytest.raises(ApiError, match=detail) as error:
         read_slices(bytes(body), VOTES_MEDIA_TYPE, Geometry(*SHAPE, 256, 16))
-    assert error.value.code is ErrorCode.INVALID_VALUE
+    assert error.value.code is code
 
 
 def test_any_declared_range_gives_ascending_logits_that_an_array_could_hold():
     ranges = np.sort(np.random.default_rng(0).integers(votes.MAX_POSITION + 1, size=(9999, 2)))
     ranges[:3] = (0, 0), (0, votes.MAX_POSITION), (votes.MAX_POSITION, votes.MAX_POSITION)
-    ranges = np.vstack([ranges, np.add(ranges[:, ::-1], (1, 0))])
+    ranges = np.add(ranges[:, ::-1], (1, 0))
     levels = votes.compute_levels(ranges.astype(np.uint16))[:, : votes.ABSTENTION]
     assert (np.diff(levels) >= 0).all() and levels.min() >= -12 and levels.max() < 6.001

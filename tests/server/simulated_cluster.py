@@ -23,7 +23,9 @@ from petrel.server import resources
 from petrel.server.byte_workers import worker as byte_worker
 from petrel.server.config import NodeDirectory
 from petrel.server.loops import run_loop
-from petrel.server.node import list_steps, register_peer_methods, run_byte_workers
+from petrel.server.node.background_loops import list_steps
+from petrel.server.node.peer_handlers import register_peer_methods
+from petrel.server.node.process import run_byte_workers
 from petrel.server.processes.remote import RemoteObject
 from petrel.server.services import Services
 from tests.metadata.simulated_etcd import (
@@ -34,7 +36,12 @@ from tests.metadata.simulated_etcd import (
 )
 from tests.server.in_process_launcher import InProcessLauncher
 
-PROCESS_STEPS = {"check_quota", "compact_if_coordinating", "trim_heap_if_idle", "collect_garbage"}
+PROCESS_STEPS = {
+    "check_database",
+    "compact_if_coordinating",
+    "trim_heap_if_idle",
+    "collect_garbage",
+}
 """These maintain etcd's file and the process's heap."""
 MESSAGE_LOSS_PROBABILITY = 0.002
 
@@ -64,6 +71,14 @@ class ServingSupervisor(IntactMember):
     def get_status(self):
         return SimpleNamespace(format_message=str)
 
+    def list_absent_nodes(self):
+        return []
+
+    list_awaited_nodes = list_absent_nodes
+
+    async def store_recovery_timeout(self, timeout_seconds):
+        pass
+
     def find_last_rollback(self):
         return None
 
@@ -76,7 +91,7 @@ class SimulatedCalls:
             return await super().exchange(node_index, method, request, payload)
         message, data = msgspec.msgpack.encode(request), memoryview(b"".join(payload))
         await self._cross_network(node_index)
-        peer = self._cluster.nodes[node_index].peers
+        peer = self._cluster.nodes[node_index].core.peers
         if method.connection_kind is ConnectionKind.FRAGMENTS:
             peer = self._cluster.generator.choice(self._cluster.worker_peers[node_index])
         # As over a connection, the handler outlives a cancelled call.
@@ -141,23 +156,29 @@ class SimulatedCluster:
         loops = []
         for node in self.nodes:
             register_peer_methods(node)
-            steps = [loop for loop in list_steps(node) if loop.step.__name__ not in PROCESS_STEPS]
-            loops += [node.store.run(), node.schedule_monitor.run(), node.peers.update_statuses()]
-            loops.append(node.compute_pool.run())
+            steps = [
+                loop for loop in list_steps(node, node) if loop.step.__name__ not in PROCESS_STEPS
+            ]
+            loops += [
+                node.core.store.run(),
+                node.schedule_monitor.run(),
+                node.core.peers.update_statuses(),
+            ]
+            loops.append(node.core.compute_pool.run())
             loops.append(run_byte_workers(node))
-            loops += [run_loop(step, node.store, node.peers) for step in steps]
+            loops += [run_loop(step, node.core.store, node.core.peers) for step in steps]
         return list(map(group.create_task, loops))
 
     async def select_writer(self, node):
-        worker = self.generator.choice(node.byte_workers.workers)
+        worker = self.generator.choice(node.core.byte_workers.workers)
         return RemoteObject(await worker.wait_for_channel(), "writer")
 
     def kill_byte_worker(self):
         """Close a random worker's channel, which is all that its node sees of its end."""
-        worker = self.generator.choice(self.generator.choice(self.nodes).byte_workers.workers)
+        worker = self.generator.choice(self.generator.choice(self.nodes).core.byte_workers.workers)
         if worker.channel is not None:
             worker.channel.close()
 
-    def _connect(self, directory, data_path, registry):
+    def _connect(self, directory, data_path, reference_path, registry):
         etcd = UnreliableClient(self.etcd, self.generator)
         return SimulatedPeers(self, directory, registry), ServingSupervisor(), etcd

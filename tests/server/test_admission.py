@@ -106,13 +106,13 @@ def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
     registry.handshake_time.charge(1000)
     for is_busy in (True, False):
         registry.scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
-        assert registry.can_start_handshake() != is_busy
+        assert registry.has_handshake_time() != is_busy
 
 
 @pytest.mark.parametrize(("site_count", "expected_limit"), [(100, 1024), (833, 1666)])
 def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
     registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: site_count)
-    connections = [Mock() for _ in range(expected_limit + 1)]
+    connections = [Mock(source_host="shared") for _ in range(expected_limit + 1)]
     for connection in connections[:-1]:
         registry.add_connection(connection)
     assert not any(connection.abort.called for connection in connections)
@@ -126,7 +126,7 @@ def test_token_releases_the_charges_of_a_bounded_number_of_handshakes(monkeypatc
     registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: 0)
     initial_seconds = registry.handshake_time.get_level()
     for client in [ANONYMOUS, *["repeating"] * (FREE_HANDSHAKE_COUNT + 2), *map(str, range(2000))]:
-        connection = PublicConnection(registry, Mock(), 0, Mock(), Mock(), b"")
+        connection = PublicConnection(registry, Mock(), "host", 0, Mock(), Mock(), b"")
         connection.start_handshake()
         connection.assign_client(client)
     charged_seconds = initial_seconds - registry.handshake_time.get_level()

@@ -45,7 +45,8 @@ CODES = {"Content-Type": CODES_MEDIA_TYPE}
 CODES_BODY = CODES_MAGIC + b"\1" * SHAPE[1] + bytes(VALUES.size)
 VOTES = {"Content-Type": VOTES_MEDIA_TYPE}
 VOTES_BODY = build_votes_body(VALUES.astype(np.float16).T)
-INVALID_RANGES_BODY = VOTES_BODY[:13] + b"\xff" * 20 + VOTES_BODY[33:]
+INVALID_RANGES_BODY = VOTES_BODY[:13] + b"\xff" * 10 + VOTES_BODY[23:]
+VERSION_1_BODY = VOTES_BODY[:13] + bytes(10) + VOTES_BODY[23:]
 
 BAD_BODIES = {
     "too few rows": (serialize(VALUES[1:]), 422, "invalid_shape", "(29999, 5)"),
@@ -116,6 +117,7 @@ BAD_REQUESTS = {
     "codes as votes": (VOTES, CODES_BODY, 422, "invalid_format", "PETRELV1"),
     "truncated votes": (VOTES, VOTES_BODY[:-1], 400, "truncated_body", "truncated"),
     "invalid range": (VOTES, INVALID_RANGES_BODY, 422, "invalid_value", "start <= stop"),
+    "vote version 1": (VOTES, VERSION_1_BODY, 422, "invalid_format", "Upgrade the Petrel SDK"),
 }
 
 

@@ -10,7 +10,7 @@ from structlog.testing import capture_logs
 
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
-from petrel.metadata.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
+from petrel.metadata.teachers.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import UnavailableError
 from petrel.server.blobs import reconciler

@@ -23,11 +23,11 @@ SITE_NUMBERS = itertools.count()
 NODE_WITHOUT_SCRUBBING = """
 import asyncio, sys
 from pathlib import Path
-from petrel.server import node
+from petrel.server.node import process
 from petrel.server.blobs.reconciler import BlobReconciler
 
 BlobReconciler.scrub_blobs = lambda self: asyncio.Event().wait()
-node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+process.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
 

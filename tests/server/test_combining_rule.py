@@ -8,7 +8,7 @@ from scipy.special import expit
 
 from petrel import Client
 from petrel.aggregation import Aggregator
-from petrel.protocol.admin_messages import LimitedGroupReport
+from petrel.protocol.operator.status import LimitedGroupReport
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import upload_predictions, wait_until
@@ -57,9 +57,9 @@ def test_cluster_and_aggregator_limit_the_same_sites_and_publish_the_same_bytes(
             wait_until(lambda: not any(path.exists() for path in fragment_directories))
         status, categories = cluster.operator.get_status(), cluster.operator.get_site_categories()
 
-    [found, families] = status.findings[0].limited_groups
+    [found, correlated_groups] = status.findings[0].limited_groups
     assert found == LimitedGroupReport(COLLUDER_COUNT, 40, last_round=25)
-    assert families.site_count >= 10
+    assert correlated_groups.site_count >= 10
     assert "limited_groups" in [problem.key for problem in status.problems]
     assert {categories.sites[f"site-{i}"][0] for i in range(COLLUDER_COUNT)} == {"eligible"}
     assert exclusions == [[(index, 0) for index in range(COLLUDER_COUNT)]] * 2

@@ -17,7 +17,8 @@ LAUNCHER = """#!{python}
 import sys
 from petrel.cli.main import main
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import attempts, records
+from petrel.metadata import records
+from petrel.metadata.rounds import attempts
 
 original = MetadataStore.run_optimistic_transaction
 

@@ -12,7 +12,7 @@ from petrel.simulation.local_cluster import LocalCluster
 from tests.aggregation.synthetic_votes import generate_logits
 
 SITE_COUNT, IMAGE_COUNT = 10, 500
-SETTINGS = {"aggregation.min_contributors": 4}
+SETTINGS = {"aggregation.min_contributors": 4, "aggregation.noise_sigma_logits": 1.6}
 LAUNCHER = """#!{python}
 import sys
 from petrel import aggregation

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from petrel.metadata.enrolment import MAX_SITE_COUNT
+from petrel.metadata.access.enrolment import MAX_SITE_COUNT
 from petrel.metadata.records import Closure
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.server.publishing.limited_groups import (
@@ -17,7 +17,7 @@ from petrel.server.publishing.limited_groups import (
 from petrel.storage.encryption import Keyring
 
 KEYRING = Keyring("cluster", lambda: {1: bytes(32)})
-MAX_ETCD_REQUEST_BYTES = 1.5 * 2**20
+MAX_ETCD_REQUEST_BYTES = 3 * 2**20
 VERSION_1_ENTRIES = [(0, 3, 10), (9, 3, 10), (9, 0, 11), (7, 255, 12)]
 VERSION_2_GROUPS = [(10, 3, b"\x80\x40"), (11, 0, b"\x00\x40"), (12, 255, b"\x01")]
 GROUPS = [LimitedGroup(*group, 60) for group in VERSION_2_GROUPS]

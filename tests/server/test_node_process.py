@@ -14,7 +14,7 @@ from petrel.simulation.local_cluster import LocalCluster
 NODE_WITH_DEFECTIVE_LOOPS = """
 import asyncio, contextlib, sys
 from pathlib import Path
-from petrel.server import node
+from petrel.server.node import process
 
 async def ignore_cancellation():
     while True:
@@ -24,9 +24,9 @@ async def ignore_cancellation():
 async def raise_error():
     raise KeyError("seeded defect")
 
-node.SHUTDOWN_TIMEOUT_SECONDS = 1
-node._list_loops = lambda services: [ignore_cancellation(), raise_error()]
-node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+process.SHUTDOWN_TIMEOUT_SECONDS = 1
+process.list_loops = lambda services: [ignore_cancellation(), raise_error()]
+process.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
 
@@ -49,23 +49,23 @@ def test_failed_loop_is_logged_and_ends_the_process_even_if_cleanup_hangs(tmp_pa
 NODE_WITH_STALLED_UPLOAD = """
 import gc, os, signal, sys
 from pathlib import Path
-from petrel.server import node
+from petrel.server.node import background_loops, process
 
-list_loops = node._list_loops
+list_loops = process.list_loops
 
 def add_stalled_upload(services):
-    services.gateway.has_attempts = lambda: True
+    services.uploads.gateway.has_attempts = lambda: True
     return list_loops(services)
 
 def report_trim():
     print(gc.get_stats()[2]["collections"] > initial_collection_count, flush=True)
     os.kill(os.getpid(), signal.SIGTERM)
-    node.trim_heap = lambda: None
+    background_loops.trim_heap = lambda: None
 
 gc.disable()
 initial_collection_count = gc.get_stats()[2]["collections"]
-node._list_loops, node.trim_heap = add_stalled_upload, report_trim
-node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+process.list_loops, background_loops.trim_heap = add_stalled_upload, report_trim
+process.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
 

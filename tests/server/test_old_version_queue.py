@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
@@ -24,6 +25,7 @@ class PatchArchive:
         manifest = SimpleNamespace(
             **names, parent_version=None, proxy_set="", image_count=8, findings=["finding"]
         )
+        manifest.published_at = datetime.now(UTC)
         return SimpleNamespace(has_codes=False, manifest=manifest)
 
 
@@ -54,7 +56,10 @@ class Downloads:
 
     async def time_download(self, client, version, base=None):
         """Return the seconds until the first byte of the labels, or of the patch from `base`."""
-        loop, request = asyncio.get_running_loop(), {EXCHANGE: SimpleNamespace(client=client)}
+        loop, request = (
+            asyncio.get_running_loop(),
+            {EXCHANGE: SimpleNamespace(client=client, head=SimpleNamespace(shared_tokens=()))},
+        )
         started_at = loop.time()
         if base is None:
             await self._handlers.get_teacher_labels(request, version)

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 import pytest
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.acceptor import PeerAcceptor
@@ -104,6 +105,32 @@ def test_replayed_or_skipped_record_is_refused(second_index):
     assert receiver.decrypt_record(records[0]) == b"equal"
     with pytest.raises(InvalidTag):
         receiver.decrypt_record(records[second_index])
+
+
+def test_each_key_encrypts_at_most_one_gibibyte():
+    first_key, plaintext = bytes(32), bytes(2**24 - TAG_SIZE)
+    sender, receiver = RecordCipher(first_key), RecordCipher(first_key)
+    uses_first_key = []
+    for index in range(66):
+        record = sender.encrypt_record(plaintext)
+        assert bytes(receiver.decrypt_record(record)) == plaintext
+        expected_record = AESGCM(first_key).encrypt(index.to_bytes(12), plaintext, None)
+        uses_first_key.append(bytes(record) == expected_record)
+    assert uses_first_key == [True] * 64 + [False] * 2
+
+
+async def test_pending_requests_are_answered_across_key_renewals(tmp_path, monkeypatch):
+    monkeypatch.setattr("petrel.rpc.channel.KEY_RENEWAL_BYTES", 100)
+
+    async def reverse_payload(method_id, message, payload):
+        return bytes(message), [bytes(payload)[::-1]]
+
+    payloads = [bytes(range(size)) for size in range(200)]
+    async with connect_through_relay(tmp_path, reverse_payload) as (connection, _):
+        replies = await asyncio.gather(
+            *(connection.send_request(METHOD_ID, b"request", [payload]) for payload in payloads)
+        )
+    assert [bytes(payload)[::-1] for _, payload in replies] == payloads
 
 
 async def test_unexpected_error_in_a_peer_handler_is_answered(tmp_path):

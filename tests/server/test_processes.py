@@ -168,10 +168,10 @@ async def pool(launcher, monkeypatch):
     monkeypatch.setattr(supervisor, "PING_INTERVAL_SECONDS", 0.05)
     monkeypatch.setattr(supervisor, "ANSWER_INTERVAL_SECONDS", 0.3)
     pool = ComputePool(launcher, 2)
-    task = asyncio.create_task(pool.run())
+    job = asyncio.create_task(pool.run())
     yield pool
-    task.cancel()
-    await asyncio.wait([task])
+    job.cancel()
+    await asyncio.wait([job])
 
 
 def fail_once(marker_path, signal_number):
@@ -202,7 +202,7 @@ def wait_for_exit(process_id):
 
 async def test_worker_reads_a_shared_value_and_writes_shared_memory(pool):
     memory, buffer = SharedMemory(), bytearray(8)
-    await pool.run_task(copy_value, SharedValue(b"votes"), memory)
+    await pool.run_job(copy_value, SharedValue(b"votes"), memory)
     memory.read_parts([(0, buffer)])
     assert buffer == b"\0\0\0votes"
 
@@ -211,28 +211,26 @@ async def test_worker_reads_a_shared_value_and_writes_shared_memory(pool):
 async def test_worker_that_dies_stops_or_hangs_costs_a_retry(pool, tmp_path, signal_number):
     pool._timeout_seconds = 30 if signal_number else 1
     marker_path = tmp_path / "marker"
-    process_id = await asyncio.wait_for(pool.run_task(fail_once, marker_path, signal_number), 20)
+    process_id = await asyncio.wait_for(pool.run_job(fail_once, marker_path, signal_number), 20)
     assert process_id not in (int(marker_path.read_text()), os.getpid())
     wait_for_exit(int(marker_path.read_text()))
 
 
-async def test_failed_task_leaves_no_shared_memory_in_its_worker(
-    disabled_collector, pool, launcher
-):
+async def test_failed_job_leaves_no_shared_memory_in_its_worker(disabled_collector, pool, launcher):
     def list_links():
         paths = (Path(f"/proc/{worker.pid}/fd").iterdir() for worker in launcher.process.children())
         return [os.path.realpath(path) for path in chain.from_iterable(paths)]
 
     with pytest.raises(ApiError, match="short read"):
-        await pool.run_task(SharedMemory.read_parts, SharedMemory(), [(0, bytearray(1))])
+        await pool.run_job(SharedMemory.read_parts, SharedMemory(), [(0, bytearray(1))])
     async with asyncio.timeout(3):
         while any("memfd:petrel" in link for link in list_links()):
             await asyncio.sleep(0.01)
 
 
-async def test_task_that_is_slower_than_the_first_timeout_finishes(pool):
+async def test_job_that_is_slower_than_the_first_timeout_finishes(pool):
     pool._timeout_seconds = 0.5
-    assert await pool.run_task(time.sleep, 0.6) is None
+    assert await pool.run_job(time.sleep, 0.6) is None
 
 
 def hold_interpreter_lock(seconds):
@@ -245,8 +243,8 @@ def hold_interpreter_lock(seconds):
     return seconds
 
 
-async def test_task_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes(pool):
-    assert await pool.run_task(hold_interpreter_lock, 3) == 3
+async def test_job_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes(pool):
+    assert await pool.run_job(hold_interpreter_lock, 3) == 3
 
 
 def hold_interpreter_lock_once(marker_path):
@@ -256,15 +254,15 @@ def hold_interpreter_lock_once(marker_path):
 
 
 async def test_silent_worker_that_uses_the_cpu_is_replaced_after_the_ping_timeout(pool, tmp_path):
-    task = pool.run_task(hold_interpreter_lock_once, tmp_path / "marker")
-    await asyncio.wait_for(task, FIRST_TIMEOUT_SECONDS / 4)
+    job = pool.run_job(hold_interpreter_lock_once, tmp_path / "marker")
+    await asyncio.wait_for(job, FIRST_TIMEOUT_SECONDS / 4)
     wait_for_exit(int((tmp_path / "marker").read_text()))
 
 
-async def test_task_that_never_releases_the_interpreter_lock_times_out(pool):
+async def test_job_that_never_releases_the_interpreter_lock_times_out(pool):
     pool._timeout_seconds = 0.3
     with pytest.raises(WorkerLostError):
-        await pool.run_task(hold_interpreter_lock, 3600)
+        await pool.run_job(hold_interpreter_lock, 3600)
 
 
 async def test_worker_that_stops_before_its_first_answer_is_killed(tmp_path, monkeypatch):
@@ -276,35 +274,35 @@ async def test_worker_that_stops_before_its_first_answer_is_killed(tmp_path, mon
     monkeypatch.setattr("petrel.server.processes.launcher.serve_channel", stop_first_worker)
     with closing(ForkingLauncher()) as launcher:
         pool = ComputePool(launcher, 1)
-        task = asyncio.create_task(pool.run())
+        job = asyncio.create_task(pool.run())
         try:
-            assert await pool.run_task(abs, -2) == 2
+            assert await pool.run_job(abs, -2) == 2
             wait_for_exit(int(marker_path.read_text()))
         finally:
-            task.cancel()
-            await asyncio.wait([task])
+            job.cancel()
+            await asyncio.wait([job])
 
 
-async def test_task_that_kills_every_worker_fails_and_the_pool_recovers(pool):
+async def test_job_that_kills_every_worker_fails_and_the_pool_recovers(pool):
     with pytest.raises(WorkerLostError):
-        await pool.run_task(os._exit, 1)
-    assert await pool.run_task(abs, -2) == 2
+        await pool.run_job(os._exit, 1)
+    assert await pool.run_job(abs, -2) == 2
 
 
-async def test_unused_worker_gets_no_ping_until_its_next_task(pool, launcher):
-    await asyncio.gather(pool.run_task(time.sleep, 0.1), pool.run_task(time.sleep, 0.1))
+async def test_unused_worker_gets_no_ping_until_its_next_job(pool, launcher):
+    await asyncio.gather(pool.run_job(time.sleep, 0.1), pool.run_job(time.sleep, 0.1))
     await asyncio.sleep(1)
     workers = launcher.process.children()
     for worker in workers:
         worker.suspend()
     await asyncio.sleep(2)
     assert launcher.process.children() == workers
-    assert await asyncio.wait_for(pool.run_task(abs, -2), 20) == 2
+    assert await asyncio.wait_for(pool.run_job(abs, -2), 20) == 2
 
 
 async def test_pause_of_the_node_kills_no_worker(pool, launcher, monkeypatch):
     monkeypatch.setattr(supervisor, "MAX_UNUSED_SECONDS", 0)
-    await asyncio.gather(pool.run_task(time.sleep, 0.1), pool.run_task(time.sleep, 0.1))
+    await asyncio.gather(pool.run_job(time.sleep, 0.1), pool.run_job(time.sleep, 0.1))
     workers = launcher.process.children()
     for worker in workers:
         worker.suspend()
@@ -335,13 +333,13 @@ async def test_overloaded_worker_that_still_calls_its_node_is_not_killed(launche
     monkeypatch.setattr(supervisor, "ANSWER_INTERVAL_SECONDS", 0.3)
     service = Service()
     worker = supervisor.WorkerProcess(launcher, "bytes", OverloadedService, service)
-    task = asyncio.create_task(worker.run())
+    job = asyncio.create_task(worker.run())
     try:
         channel = await worker.wait_for_channel()
         await channel.call(OverloadedService.handle_requests, 25)
     finally:
-        task.cancel()
-        await asyncio.wait([task])
+        job.cancel()
+        await asyncio.wait([job])
     assert service.events == list(range(25))
 
 
@@ -358,9 +356,9 @@ from petrel.server.processes.launcher import ForkingLauncher
 
 async def run_node(launcher):
     pool = ComputePool(launcher, 1)
-    task = asyncio.create_task(pool.run())
-    print(await pool.run_task(os.getpid), flush=True)
-    await task
+    job = asyncio.create_task(pool.run())
+    print(await pool.run_job(os.getpid), flush=True)
+    await job
 
 asyncio.run(run_node(ForkingLauncher()))
 """

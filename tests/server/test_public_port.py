@@ -215,7 +215,7 @@ NODE_WITH_DEFECT_AND_SHORT_TIMEOUTS = """
 import socket, sys
 from pathlib import Path
 vars(socket).pop("TCP_NOTSENT_LOWAT", None)  # The constant is absent on conda-forge's Python.
-from petrel.server import node
+from petrel.server.node import process
 from petrel.server.listener import acceptor, connection
 from petrel.server.http import access, probes, routes
 
@@ -226,7 +226,7 @@ async def raise_error(self) -> None:
 probes.ProbeHandlers.get_liveness = raise_error
 acceptor.SILENCE_TIMEOUT_SECONDS = connection.FIRST_REQUEST_TIMEOUT_SECONDS = 3
 connection.KEEPALIVE_TIMEOUT_SECONDS = 3
-node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+process.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
 

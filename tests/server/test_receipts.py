@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from petrel.client.errors import ProblemError
-from petrel.client.transport import Transport
+from petrel.client.network.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import wait_until
@@ -22,6 +22,7 @@ SETTINGS = {
     "round.period_seconds": 0,
     "round.min_uploads": 1,
     "aggregation.min_contributors": 2,
+    "aggregation.noise_sigma_logits": 0.48,
     "limits.attempts_per_minute": 1000,
 }
 

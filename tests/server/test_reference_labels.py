@@ -18,6 +18,7 @@ from tests.admin.operator_support import run_command, run_json_command, upload_p
 SITE_COUNT, SHAPE = 12, (6000, 3)
 SETTINGS = {
     "aggregation.min_contributors": 4,
+    "aggregation.noise_sigma_logits": 1.6,
     "aggregation.sample_image_count": 500,
     "aggregation.shard_cell_count": 3072,
 }

@@ -57,3 +57,9 @@ def test_budgets_grow_with_the_cores_only_as_far_as_the_memory_allows():
     reference = ResourceBudget(2, 8 * GIB, 3 * GIB).tile_bytes
     assert ResourceBudget(8, 32 * GIB, 15 * GIB).tile_bytes == 4 * reference
     assert ResourceBudget(8, GIB // 2, 0).tile_bytes == reference // 2
+
+
+def test_large_tiles_use_every_core_only_if_the_memory_allows_it():
+    assert ResourceBudget(8, 32 * GIB, 15 * GIB).count_tiles(GIB // 2) == 8
+    assert ResourceBudget(8, 7 * GIB, 3 * GIB).count_tiles(GIB // 2) == 3
+    assert ResourceBudget(8, GIB, 0).count_tiles(GIB // 2) == 1

@@ -13,9 +13,9 @@ import pytest
 
 from petrel.aggregation import Aggregator
 from petrel.client.errors import ProblemError
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
 from petrel.client.site import Client
-from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import Receipt
 from petrel.server.config import NodeDirectory
@@ -207,18 +207,18 @@ def test_successors_rebuild_the_shards_of_a_dead_owner_while_the_round_is_open(n
         return sum(event["count"] for event in events if event["round"] == round_number)
 
     cluster.kill_node(1)
-    cluster.kill_node(3)
+    cluster.kill_node(4)
     try:
-        # Shards 3 and 6 go to nodes 2 and 4, which are not their standbys. A loaded machine can
+        # Shards 9 and 11 go to nodes 0 and 2, which are not their standbys. A loaded machine can
         # leave an owner out of an upload, and a successor may then hold that slice already.
         deadline = time.monotonic() + RETRY_SECONDS
-        while min(map(count_prefetched_slices, (2, 4))) == 0:
+        while min(map(count_prefetched_slices, (0, 2))) == 0:
             assert time.monotonic() < deadline
             time.sleep(0.1)
         assert network.operator.get_round(round_number).state == "open"
         network.publish_round(round_number, predictions)
     finally:
-        cluster.start_node(3)
+        cluster.start_node(4)
         network.restart_node(1)
 
 

@@ -14,14 +14,18 @@ import numpy as np
 import pytest
 
 from petrel.aggregation import Aggregator
-from petrel.metadata import attempts, enrolment, migrations, publication, rounds
-from petrel.protocol.admin_messages import NewSite, SiteEnrolment
+from petrel.metadata.access import enrolment
+from petrel.metadata.cluster import migrations
+from petrel.metadata.rounds import attempts
+from petrel.metadata.rounds.queries import get_newest_round
+from petrel.metadata.teachers import publication
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError
+from petrel.protocol.operator.sites import NewSite, SiteEnrolment
 from petrel.protocol.settings import Settings, override_settings
 from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
-from petrel.server.methods import ResumeRequest
+from petrel.server.methods.uploads import ResumeRequest
 from petrel.server.upload.messages import BodyDescription
 from tests.server.simulated_cluster import InlineExecutorLoop, SimulatedCluster
 
@@ -36,6 +40,7 @@ SETTINGS = override_settings(
         "round.period_seconds": 0,
         "round.window_seconds": 86400,
         "aggregation.min_contributors": 4,
+        "aggregation.noise_sigma_logits": 1.6,
         "aggregation.shard_cell_count": 64,
     },
 )
@@ -67,8 +72,8 @@ class Scenario:
 
     async def enrol_sites(self, node):
         sites = SiteEnrolment([NewSite(str(i), f"{i:064x}") for i in range(SITE_COUNT)])
-        findings = node.directory.config.proxy_set.findings
-        await node.store.run_transaction(
+        findings = node.core.directory.config.proxy_set.findings
+        await node.core.store.run_transaction(
             enrolment.enrol_sites, sites, findings, "admin", datetime.now(UTC)
         )
 
@@ -76,16 +81,18 @@ class Scenario:
         buffer, name, key = io.BytesIO(), str(site_index), f"key-{upload_index}"
         np.save(buffer, create_predictions(site_index, upload_index))
         body = buffer.getvalue()
-        number = rounds.get_newest_round(await node.store.read_snapshot()).number
-        digest = compute_key_digests(node.keyring, name, key)
-        started = await node.gateway.start_upload(
+        number = get_newest_round(await node.core.store.read_snapshot()).number
+        digest = compute_key_digests(node.core.keyring, name, key)
+        started = await node.uploads.gateway.start_upload(
             attempts.UploadRequest(name, f"{site_index:064x}", number, key, digest),
             BodyDescription("", len(body), hashlib.sha256(body).hexdigest()),
             await self.cluster.select_writer(node),
         )
         for offset, chunk in [(0, body[:300]), (300, body[300:])]:
             step = ResumeRequest(name, started.progress.upload_id, offset)
-            outcome = await node.resume_router.resume_upload(node.peers.node_index, step, chunk)
+            outcome = await node.uploads.resume_router.resume_upload(
+                node.core.peers.node_index, step, chunk
+            )
         return json.loads(outcome.receipt)
 
     async def run_site(self, site_index):
@@ -113,8 +120,10 @@ class Scenario:
 
     async def read_labels(self, version):
         async def read_codes(node):
-            manifest = await node.archive.find_manifest(await node.store.read_snapshot(), version)
-            return await node.blobs.read_range(get_teacher_blobs(manifest)["codes"])
+            manifest = await node.catalog.archive.find_manifest(
+                await node.core.store.read_snapshot(), version
+            )
+            return await node.core.blobs.read_range(get_teacher_blobs(manifest)["codes"])
 
         while publication.get_latest_version(self.cluster.etcd.snapshot) < version:
             await asyncio.sleep(1)
@@ -159,7 +168,7 @@ def test_every_teacher_is_that_of_its_receipts(tmp_path):
     error_counts = Counter()
     for seed in range(SEED_COUNT):
         scenario, teachers = run_scenario(seed, tmp_path / str(seed))
-        secret = scenario.cluster.nodes[0].keyring.get_secret(1)
+        secret = scenario.cluster.nodes[0].core.keyring.get_secret(1)
         aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
         for number, labels in enumerate(teachers, 1):
             expected = aggregator.combine_round(scenario.predictions[number])

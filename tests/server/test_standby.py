@@ -6,7 +6,8 @@ from collections import Counter
 import pytest
 
 from petrel.aggregation import Aggregator
-from petrel.metadata import migrations, records
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
@@ -28,20 +29,20 @@ from tests.server.test_simulated_cluster import (
 pytestmark = pytest.mark.usefixtures("collect_simulated_nodes")
 
 OWNER = 1
-STANDBY_BY_SHARD = {0: 1, 1: 0, 2: 0}
+STANDBY_BY_SHARD = {0: 1, 1: 2, 2: 3}
 
 
 def is_slice_on_disk(node, upload, shard):
-    if not upload.layout.has_slice(node.peers.node_index, shard):
+    if not upload.layout.has_slice(node.core.peers.node_index, shard):
         return False
     stripe, _ = upload.layout.locate_slice(shard)
-    return node.fragments._store.read_fragment(upload.name, stripe.extent) is not None
+    return node.core.fragments.store.read_fragment(upload.name, stripe.extent) is not None
 
 
 def count_local_slices(node, shard):
     """A slice that the node's disk has, as a full copy or a data fragment, needs no cached copy."""
-    snapshot, cached = node.store.snapshot, node.slice_cache.get_offsets(1, shard)
-    round_, planner = snapshot.get(records.ROUNDS, 1), node.preparer._planner
+    snapshot, cached = node.core.store.snapshot, node.core.slice_cache.get_offsets(1, shard)
+    round_, planner = snapshot.get(records.ROUNDS, 1), node.uploads.preparer._planner
     return sum(
         upload.attempt_id in cached
         or is_slice_on_disk(node, planner.describe_upload(round_, upload), shard)
@@ -81,10 +82,12 @@ def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
 ):
     original, cached_counts = TileReader.cache_slices, Counter()
 
-    async def cache_slices(reader, keys):
+    async def cache_slices(reader, keys, *takeover_arguments):
+        if takeover_arguments:  # Only the preparer's calls count.
+            return await original(reader, keys, *takeover_arguments)
         other_nodes = set(reader._reader._peers.statuses) - {reader.node_index}
         has_fit = await original(reader, keys)
-        for upload, index in keys:
+        for upload, index, _ in keys:
             is_shard = index != upload.layout.geometry.sample_slice_index
             if is_shard and upload.layout.placement.get_owner(index) in other_nodes:
                 cached_counts[index, reader.node_index] += 1
@@ -102,7 +105,7 @@ def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
     assert bool(cached_counts) == has_memory
     assert cached_counts.keys() <= STANDBY_BY_SHARD.items()
     assert all(count <= SITE_COUNT for count in cached_counts.values())
-    secret = bytes.fromhex(scenario.cluster.nodes[0].directory.secrets.cluster_secret)
+    secret = bytes.fromhex(scenario.cluster.nodes[0].core.directory.secrets.cluster_secret)
     aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
     predictions = {index: create_predictions(index, 0) for index in range(SITE_COUNT)}
     assert labels.tobytes() == aggregator.combine_round(predictions).tobytes()
@@ -123,6 +126,6 @@ def test_absent_owners_shards_rank_first_and_standby_shards_need_memory_for_all(
     geometry = Geometry(600, 1, 100, 16)
     plan = RoundPlan(geometry, Placement(create_first_membership(3)), None, None)
     size = geometry.sample_size + 4 * geometry.max_slice_size
-    assert rank_slices(plan, 0, [0, 1, 2], size) == [6, 0, 3, 1, 2]
+    assert rank_slices(plan, 0, [0, 1, 2], size) == [6, 0, 3, 4, 2]
     assert rank_slices(plan, 0, [0, 1, 2], size - 1) == [6, 0, 3]
-    assert rank_slices(plan, 0, [0, 2], size) == [6, 1, 0, 3, 2]
+    assert rank_slices(plan, 0, [0, 2], size) == [6, 4, 0, 3, 2]

@@ -2,18 +2,23 @@
 
 import asyncio
 import pickle
+from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
+from petrel.server.fragments import tiles
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_tasks import SliceKey
+from petrel.server.fragments.slice_jobs import SliceKey
 from petrel.server.fragments.tiles import TileReader, UploadSet
+from petrel.server.methods.storage import DECODE_FRAGMENTS, READ_FRAGMENTS
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
@@ -21,6 +26,7 @@ from petrel.storage.fragment_store import AttemptKey, FragmentStore
 from petrel.storage.layout import get_layout
 from tests.server.in_process_launcher import InProcessLauncher
 from tests.server.isolated_node import create_isolated_peers
+from tests.storage.fragments import write_fragments
 
 SHARD_INDEX = 0
 LAYOUT = get_layout(
@@ -38,13 +44,15 @@ UPLOADS = [
 ]
 
 
-def store_slice(directory, index):
-    stripe, _ = LAYOUT.locate_slice(SHARD_INDEX)
-    ciphertext = UPLOADS[index].cipher.encrypt_slice(SHARD_INDEX, SLICES[index].data)
+def store_plaintext(directory, upload, slice_index, plaintext):
+    stripe, _ = upload.layout.locate_slice(slice_index)
+    ciphertext = upload.cipher.encrypt_slice(slice_index, plaintext.data)
     fragment = (bytes(stripe.code.header_size) + ciphertext).ljust(stripe.extent.size, b"\0")
-    FragmentStore(directory).write_fragments(
-        [(UPLOADS[index].name, stripe.extent.offset, fragment)]
-    )
+    write_fragments(FragmentStore(directory), [(upload.name, stripe.extent.offset, fragment)])
+
+
+def store_slice(directory, index):
+    store_plaintext(directory, UPLOADS[index], SHARD_INDEX, SLICES[index])
 
 
 @pytest.fixture
@@ -62,13 +70,24 @@ async def pool():
 
 
 def create_reader(peers, directory, cache, pool):
-    return TileReader(FragmentReader(peers), FragmentStore(directory), cache, pool)
+    return TileReader(
+        FragmentReader(peers), FragmentStore(directory), cache, pool, lambda: [*peers.statuses]
+    )
 
 
-async def read_tile(reader, uploads, finding_index=None):
-    options = {"finding_index": finding_index}
-    tile = await reader.run_on_tile(UploadSet(uploads), SHARD_INDEX, np.copy, (), **options)
-    return tile.reshape(len(uploads), -1)
+def create_set(uploads):
+    return UploadSet(uploads, uploads[0].layout.placement)
+
+
+def copy_part(part, findings):
+    assert part.shape[1] == len(findings)
+    return part.copy()
+
+
+async def read_tile(reader, uploads, part_count=1):
+    parts = await reader.run_on_tile(create_set(uploads), SHARD_INDEX, copy_part, ())
+    assert len(parts) == part_count
+    return np.hstack(parts).reshape(len(uploads), -1)
 
 
 async def cache_slices(reader, directory, indices):
@@ -76,18 +95,39 @@ async def cache_slices(reader, directory, indices):
     for index in indices:
         store_slice(directory, index)
     has_fit = await reader.cache_slices([SliceKey(UPLOADS[i], SHARD_INDEX) for i in indices])
-    FragmentStore(directory).delete_files([UPLOADS[index].name for index in indices], 0)
+    FragmentStore(directory).delete_rounds({UPLOADS[index].name.round_key for index in indices})
     return has_fit
 
 
-async def test_tile_combines_memory_and_disk_in_the_order_of_the_uploads(peers, tmp_path, pool):
+async def test_tile_combines_memory_and_disk_in_the_order_of_the_uploads(
+    peers, tmp_path, pool, monkeypatch
+):
     cache = SliceCache(3 * SLICE_SIZE)
     reader = create_reader(peers, tmp_path, cache, pool)
     assert not await cache_slices(reader, tmp_path, [3, 0, 2, 1])
     store_slice(tmp_path, 1)
     assert np.array_equal(await read_tile(reader, UPLOADS), SLICES)
-    assert np.array_equal(await read_tile(reader, UPLOADS, 1), SLICES[:, SLICE_SIZE // 2 :])
+    monkeypatch.setattr(tiles, "MAX_PART_BYTES", SLICE_SIZE)
+    assert np.array_equal(await read_tile(reader, UPLOADS, part_count=2), SLICES)
     assert cache.memory_bytes == 3 * SLICE_SIZE
+
+
+async def test_only_the_own_and_standby_findings_of_a_sample_are_cached(peers, tmp_path, pool):
+    """Node 0 of 4 owns finding 3."""
+    geometry = Geometry(400, 4, 100, 16)
+    layout = get_layout(geometry, Placement(create_first_membership(4)), (0, 1, 2, 3), 1)
+    uploads, index = [replace(upload, layout=layout) for upload in UPLOADS], geometry.shard_count
+    samples = np.random.default_rng(0).integers(0, 256, (4, 4, geometry.sample_size // 4), np.uint8)
+    for upload, sample in zip(uploads, samples, strict=True):
+        store_plaintext(tmp_path, upload, index, sample.reshape(-1))
+    reader = create_reader(peers, tmp_path, cache := SliceCache(2**20), pool)
+    get_assignee = layout.placement.findings.get_assignee
+    expected_findings = (*(i for i in range(3) if get_assignee(i, {0, 1, 2, 3} - {3 - i}) == 0), 3)
+    for finding_index in [1, 0, 3, 2]:
+        rows = await reader.run_on_sample(create_set(uploads), finding_index, np.append, (1,))
+        assert np.array_equal(rows, samples[:, finding_index])
+        assert cache.memory_bytes == samples.size // 4 * len(expected_findings)
+    assert cache.find_round(7).sample_findings == expected_findings
 
 
 async def test_unreadable_and_evicted_slices_are_not_served(peers, tmp_path, pool):
@@ -110,3 +150,65 @@ def test_pickled_upload_has_the_same_layout_and_key():
     ciphertext = UPLOADS[0].cipher.encrypt_slice(0, SLICES[0].data)
     copy.cipher.decrypt_slice(0, ciphertext, memoryview(plaintext))
     assert copy.layout is LAYOUT and plaintext == SLICES[0].tobytes()
+
+
+class CodedStripe:
+    """The first stripe of an upload on 9 nodes, whose k is 4. It records every request."""
+
+    def __init__(self, live_nodes):
+        placement = Placement(create_first_membership(9))
+        layout = get_layout(Geometry(400, 2, 100, 16), placement, tuple(range(9)), 4)
+        self.upload, stripe = replace(UPLOADS[0], layout=layout), layout.stripes[0]
+        ciphertexts = [self.upload.cipher.encrypt_slice(i, r.data) for i, r in enumerate(SLICES)]
+        padded = b"".join(each.ljust(layout.padded_slice_size, b"\0") for each in ciphertexts)
+        self.fragments = dict(zip(stripe.nodes, stripe.code.encode(padded), strict=True))
+        self.live_nodes, self.requests, self.can_decode = live_nodes, [], True
+
+    def create_peers(self, own_index):
+        async def exchange(node_index, method, request):
+            self.requests.append((own_index, method))
+            if method == READ_FRAGMENTS:
+                return [True] * len(request), memoryview(self.fragments[node_index] * len(request))
+            if not self.can_decode:
+                raise UnavailableError("the node is overloaded")
+            request = msgpack.decode(msgpack.encode(request), type=method.request_type)
+            reader = FragmentReader(self.create_peers(node_index))
+            found, parts = await reader.handle_decode(request, b"")
+            return found, memoryview(b"".join(parts))
+
+        return SimpleNamespace(
+            node_index=own_index,
+            exchange=exchange,
+            is_suspended=lambda node_index: False,
+            list_reachable_nodes=lambda: set(self.live_nodes),
+            statuses=self.live_nodes,
+        )
+
+    async def check_shards(self, directory, pool, shard_indices):
+        reader = create_reader(self.create_peers(0), directory, SliceCache(2**20), pool)
+        for index in shard_indices:
+            [tile] = await reader.run_on_tile(create_set([self.upload]), index, copy_part, ())
+            assert np.array_equal(tile.ravel(), SLICES[index])
+
+
+async def test_one_set_of_fragments_decodes_all_missing_slices_of_a_stripe(
+    tmp_path, pool, monkeypatch
+):
+    monkeypatch.setattr(Placement, "get_assignee", lambda *_: 0)
+    stripe = CodedStripe([0, 4, 5, 6, 7, 8])
+    await stripe.check_shards(tmp_path, pool, [2, 1, 3])
+    assert stripe.requests == [(0, READ_FRAGMENTS)] * 4
+
+
+@pytest.mark.parametrize("shard_index", [0, 1], ids=["lost-on-own-disk", "absent-owner"])
+async def test_another_node_decodes_a_single_missing_slice_once(tmp_path, pool, shard_index):
+    stripe = CodedStripe([0, *range(2, 9)])
+    await stripe.check_shards(tmp_path, pool, [shard_index] * 2)
+    assert stripe.requests == [(0, DECODE_FRAGMENTS)] + [(2, READ_FRAGMENTS)] * 4
+
+
+async def test_node_decodes_by_itself_if_no_other_does(tmp_path, pool):
+    stripe = CodedStripe([0, *range(2, 9)])
+    stripe.can_decode = False
+    await stripe.check_shards(tmp_path, pool, [1])
+    assert stripe.requests == [(0, DECODE_FRAGMENTS)] * 2 + [(0, READ_FRAGMENTS)] * 4

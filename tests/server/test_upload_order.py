@@ -13,11 +13,12 @@ from petrel.metadata.records import Attempt, ProxySet, Round
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.settings import Settings
 from petrel.protocol.votes import get_block_image_count
-from petrel.server import methods
+from petrel.server.methods.storage import WRITE_FRAGMENTS, WriteReply
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload import priority
 from petrel.server.upload.messages import BodyDescription, StoragePlan
+from petrel.server.upload.outbox import Outboxes
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.priority import PrioritySemaphore, get_priority
 from petrel.storage.encryption import Keyring
@@ -35,15 +36,16 @@ ROUND = Round(1, None, Settings(), 2, 3, None, membership=create_first_membershi
 class RecordingPeers:
     def __init__(self, yield_count=1):
         self._yield_count = yield_count
-        self.files = defaultdict(dict)
+        self.runs = defaultdict(dict)
 
     async def call(self, node_index, method, request, payload=()):
         for _ in range(self._yield_count):
             await asyncio.sleep(0)
-        if method is methods.WRITE_FRAGMENTS:
-            for (name, extent), fragment in zip(request, payload, strict=True):
-                self.files[name][node_index, extent] = fragment
-        return 1
+        if method is WRITE_FRAGMENTS:
+            content = io.BytesIO(b"".join(payload))
+            for name, offset, size in request:
+                self.runs[name.attempt_id][node_index, offset] = content.read(size)
+        return WriteReply(1, 1)
 
     def is_suspended(self, node_index):
         return False
@@ -107,7 +109,24 @@ async def test_stalled_uploads_stay_within_the_budget_and_change_no_other(
     # Only the incomplete block of each upload cannot move to disk.
     assert -8 * BLOCK_BYTES <= resources.free_buffer_bytes < 0
     await send_body(resources, "complete")
-    assert resources.peers.files[1, "complete"] == alone.peers.files[1, "complete"]
+    assert resources.peers.runs["complete"] == alone.peers.runs["complete"] != {}
+
+
+async def test_finished_upload_returns_exactly_its_transfer_slots(tmp_path, send_body):
+    resources = create_resources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
+    sizes = []
+
+    async def acquire(size, _):
+        sizes.append(size)
+
+    def release(size):
+        sizes.append(-size)
+
+    resources.transfer_slots = SimpleNamespace(acquire=acquire, release=release)
+    await send_body(resources, "complete")
+    while sum(sizes) > 0:  # The spare holder's write continues.
+        await asyncio.sleep(0)
+    assert sum(sizes) == 0 < sizes[0]
 
 
 async def list_grants(semaphore, priorities, before_release=lambda: None):
@@ -162,17 +181,14 @@ async def test_overdue_requests_get_a_bounded_share_and_the_oldest_goes_first():
     assert [index for index in grants if index >= 10] == list(range(79, 9, -1))
 
 
-async def test_slow_holders_stop_the_input_and_admit_uploads_in_turn(tmp_path, body, send_body):
-    peers = RecordingPeers(yield_count=200)
-    resources = create_resources(peers, ResourceBudget(2, 0, 0), tmp_path)
+async def test_slow_holders_stop_the_input(tmp_path, send_body):
+    resources = create_resources(RecordingPeers(yield_count=200), ResourceBudget(2, 0, 0), tmp_path)
     resources.transfer_slots = PrioritySemaphore(1)
-    started, open_counts = set(), []
+    resources.outboxes = Outboxes(resources.peers, max_deferred_bytes=0, worker_count=1)
+    waiting_counts = []
 
-    async def upload(name):
-        await create_pipeline(resources, name, None).wait_for_admission()
-        started.add(name)
-        await send_body(resources, name, lambda: open_counts.append(len(started)))
-        started.remove(name)
+    def record_waiting_count():
+        waiting_counts.append(resources.transfer_slots.waiting_count)
 
-    await asyncio.gather(*(upload(str(index)) for index in range(48)))
-    assert max(open_counts) <= 48 / 2
+    await asyncio.gather(*(send_body(resources, str(i), record_waiting_count) for i in range(48)))
+    assert 0 < max(waiting_counts) <= 16  # So many last chunks fit into the input slots.

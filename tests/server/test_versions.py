@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.client.errors import ProblemError
+from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.teacher_files import apply_patch
 from petrel.server.config import NodeDirectory
@@ -135,15 +136,23 @@ def test_only_the_last_states_are_kept_and_archived_manifests_are_unchanged(hist
 
 
 @pytest.mark.parametrize(
-    ("base", "version", "query"), [(1, 2, ""), (4, 5, ""), (1, 5, "?base=1"), (5, 2, "?base=5")]
+    ("base", "version", "query"),
+    [
+        (1, 2, ""),
+        (4, 5, ""),
+        (1, 5, "?base=1"),
+        (5, 2, "?base=5"),
+        (0, 1, "?base=0"),
+        (0, 3, "?base=0"),
+    ],
 )
 def test_patch_leads_from_its_base_to_its_version(history, base, version, query):
-    codes = history.get_codes(base)
+    codes = history.get_codes(base) if base else np.full_like(history.get_codes(1), NAN_CODE)
     apply_patch(codes, history.get_body(f"{version}/patch{query}"))
     assert np.array_equal(codes, history.get_codes(version))
 
 
-@pytest.mark.parametrize("path", ["1/patch", "5/patch?base=0", "5/patch?base=6", "6/patch?base=5"])
+@pytest.mark.parametrize("path", ["1/patch", "6/patch?base=0", "5/patch?base=6", "6/patch?base=5"])
 def test_patch_without_both_versions_is_not_found(history, path):
     with pytest.raises(ProblemError) as error:
         history.get_body(path)

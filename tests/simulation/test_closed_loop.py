@@ -17,7 +17,11 @@ REGRESSION_LIMITS = {
     "Teacher's log loss above it": 0.001,
 }
 """These replace the limits of the goals that the rule misses at this size."""
-SCENARIO_LIMITS = {"honest/partial-0.05": {"Level error above it": 0.2}}
+SCENARIO_LIMITS = {
+    "honest/partial-0.05": {"Level error above it": 0.2},
+    # At this size, it is 0.078 to 0.081, depending on the noise key.
+    "converged": {"Converged sites: error in logits": 0.083},
+}
 
 
 @pytest.fixture(autouse=True)

@@ -38,6 +38,7 @@ def test_machines_run_ranges_of_sites_but_never_beside_real_ones(tmp_path):
     settings = {
         "round.period_seconds": 0,
         "aggregation.min_contributors": 4,
+        "aggregation.noise_sigma_logits": 1.6,
         "aggregation.quorum_margin": 2,
     }
     with LocalCluster(tmp_path / "cluster", 1, 2000, 2, settings) as cluster:

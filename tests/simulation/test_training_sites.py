@@ -13,7 +13,11 @@ SCRIPT = Path(__file__).parents[2] / "benchmarks" / "training_sites.py"
 
 
 def test_teachers_of_training_sites_are_checked_against_their_recorded_votes(tmp_path):
-    settings = {"round.period_seconds": 0, "aggregation.min_contributors": 4}
+    settings = {
+        "round.period_seconds": 0,
+        "aggregation.min_contributors": 4,
+        "aggregation.noise_sigma_logits": 1.6,
+    }
     with LocalCluster(tmp_path / "cluster", 1, 3000, 2, settings) as cluster:
         command = [sys.executable, SCRIPT, f"--credentials={cluster.admin_credentials_path}"]
         command += [f"--record-directory={tmp_path}", "--sites=12", "--rounds=2"]

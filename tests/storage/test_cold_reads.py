@@ -6,6 +6,7 @@ import pytest
 
 from petrel.storage import fragment_store
 from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from tests.storage.fragments import write_fragments
 
 
 @pytest.mark.parametrize(("cached_count", "expected_indices"), [(0, [1, 2, 3]), (2, [3]), (5, [])])
@@ -14,11 +15,9 @@ def test_fragments_after_the_first_cold_one_are_requested_in_advance(
 ):
     store = FragmentStore(tmp_path)
     fragments = [(AttemptKey(1, f"attempt-{i}"), Extent(4096 * i, 2**17)) for i in range(5)]
-    contents = [os.urandom(2**17) for _ in range(4)]  # The last file is absent.
-    store.write_fragments(
-        (name, extent.offset, content)
-        for (name, extent), content in zip(fragments, contents, strict=False)
-    )
+    contents = [os.urandom(2**17) for _ in range(4)]  # The last fragment is absent.
+    pairs = zip(fragments, contents, strict=False)
+    write_fragments(store, [(name, extent.offset, content) for (name, extent), content in pairs])
     results, requests = [], []
     # Whether a read counts as block input depends on the test's file system.
     monkeypatch.setattr(
@@ -32,4 +31,5 @@ def test_fragments_after_the_first_cold_one_are_requested_in_advance(
         results.append(result)
 
     assert results == [*contents, None]
-    assert requests == [(4096 * index, os.POSIX_FADV_WILLNEED) for index in expected_indices]
+    run_size = 2**17 + fragment_store.RUN_ALIGNMENT
+    assert requests == [(run_size * index, os.POSIX_FADV_WILLNEED) for index in expected_indices]

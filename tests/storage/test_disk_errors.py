@@ -2,60 +2,78 @@
 
 import errno
 import os
+from contextlib import contextmanager, suppress
 
 import pytest
 
 from petrel.protocol.errors import ApiError
 from petrel.storage.data_directory import DataDirectory, DataDirectoryError
+from petrel.storage.fragment_log import FragmentLog, build_runs
 from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from tests.storage.fragments import list_attempts, write_fragments
 
 NAME, EXTENT = AttemptKey(1, "attempt"), Extent(0, 7)
+ERROR_NUMBERS = [errno.EIO, errno.ENOSPC, errno.EACCES]
 
 
 @pytest.fixture
 def store(tmp_path):
     store = FragmentStore(tmp_path)
-    store.write_fragments([(NAME, 0, b"content")])
-    assert store.sync_file(NAME, [EXTENT]) == []
+    write_fragments(store, [(NAME, 0, b"content")])
+    assert not store.find_damaged_extents({NAME: [EXTENT]})
     return store
 
 
-@pytest.mark.parametrize("error_number", [errno.EIO, errno.ENOSPC, errno.EACCES])
-@pytest.mark.parametrize("calls", ["open", "pread preadv", "fdatasync", "fsync"])
-def test_transient_error_acknowledges_nothing_and_keeps_the_file(
-    store, monkeypatch, calls, error_number
-):
+@contextmanager
+def fail_calls(calls, error_number):
     def raise_error(*_):
         raise OSError(error_number, os.strerror(error_number))
 
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         for call in calls.split():
             patch.setattr(os, call, raise_error)
-        try:
-            is_acknowledged = store.sync_file(NAME, [EXTENT]) == []
-        except ApiError:
-            is_acknowledged = False
-    assert not is_acknowledged
-    assert store.read_fragment(NAME, EXTENT) == b"content"
-    assert store.sync_file(NAME, [EXTENT]) == []
+        yield
 
 
-def test_incomplete_replacement_keeps_the_old_file(store):
-    store.write_replacement([(NAME, 100, b"another")])
-    with pytest.raises(ApiError, match="cannot be read back"):
-        store.commit_replacement(NAME, [EXTENT, Extent(100, 7)])
+@pytest.mark.parametrize("error_number", ERROR_NUMBERS)
+@pytest.mark.parametrize("calls", ["open", "pread preadv", "fdatasync", "listdir"])
+def test_transient_error_verifies_nothing_and_keeps_the_log(store, calls, error_number):
+    is_verified = False
+    with fail_calls(calls, error_number), suppress(ApiError):
+        is_verified = not store.find_damaged_extents({NAME: [EXTENT]})
+    assert not is_verified
     assert store.read_fragment(NAME, EXTENT) == b"content"
-    assert store.list_files() == {NAME}
+    assert not store.find_damaged_extents({NAME: [EXTENT]})
+
+
+@pytest.mark.parametrize("error_number", ERROR_NUMBERS)
+@pytest.mark.parametrize("calls", ["open", "writev", "fdatasync"])
+def test_failed_append_ends_its_segment_and_keeps_the_earlier_runs(tmp_path, calls, error_number):
+    store, later = FragmentStore(tmp_path), AttemptKey(1, "later")
+    log = FragmentLog(store)
+    log.append_runs(build_runs([(NAME, 0, b"content")]))
+    for _ in range(3):
+        with pytest.raises(ApiError), fail_calls(calls, error_number):
+            log.append_runs(build_runs([(AttemptKey(1, "failed"), 0, b"content")]))
+    log.append_runs(build_runs([(later, 0, b"content")]))
+    assert list_attempts(store) == {NAME, later}
+    assert not store.find_damaged_extents({NAME: [EXTENT], later: [EXTENT]})
+    assert len(list(tmp_path.glob("1/*.log"))) == 2
+
+
+def test_first_append_needs_the_sync_of_its_directory(store):
+    with pytest.raises(ApiError), fail_calls("fsync", errno.EIO):
+        write_fragments(store, [(AttemptKey(2, "failed"), 0, b"content")])
+    assert list_attempts(store) == {NAME}
 
 
 def test_undeletable_file_is_named_and_stops_no_other_deletion(store, tmp_path):
     (tmp_path / "1" / "undeletable").mkdir()
-    undeletable, later = AttemptKey(1, "undeletable"), AttemptKey(2, "later")
-    store.write_fragments([(later, 0, b"content")])
+    later = AttemptKey(2, "later")
+    write_fragments(store, [(later, 0, b"content")])
     with pytest.raises(ApiError) as error:
-        store.delete_files([undeletable, NAME, later], open_round=3)
-    assert store.list_files() == {undeletable}
-    assert not (tmp_path / "2").exists()
+        store.delete_rounds([NAME.round_key, later.round_key])
+    assert set(tmp_path.rglob("*")) == {tmp_path / "1", tmp_path / "1" / "undeletable"}
     assert "1/undeletable" in error.value.detail
 
 

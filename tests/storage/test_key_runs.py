@@ -1,36 +1,93 @@
-"""The key index's runs, against a dictionary."""
+"""The key index and the index of a round's archived receipts, against dictionaries."""
 
 import random
 
+import msgspec
 import pytest
 
+from petrel.metadata.records import KeyRun, ReceiptArchive
+from petrel.server.blobs.key_index import extend_index, find_indexed_round
+from petrel.server.blobs.receipt_files import ReceiptFiles
 from petrel.storage import key_runs
+from petrel.storage.blob_store import BlobStore
 
 
-def find_round(run, digest):
-    start, stop = key_runs.get_search_range(digest, len(run) // key_runs.ENTRY_DTYPE.itemsize)
-    return key_runs.find_round(run[start:stop], digest)
+class LocalBlobs:
+    """Stands in for the ReplicatedBlobs of a single node."""
+
+    def __init__(self, directory):
+        self.store = BlobStore(directory / "blobs", directory / "tmp")
+        self.read_sizes = []
+
+    async def replicate_blob(self, kind, round_number, content):
+        return self.store.write_blob(kind, round_number, content), {0: 1}
+
+    async def ensure_blob(self, name):
+        self.store.verify_blob(name)
+
+    async def read_range(self, name, start=0, stop=2**40):
+        content = self.store.read_range(name, start, stop)
+        self.read_sizes.append(len(content))
+        return content
 
 
-@pytest.mark.parametrize("max_entry_count", [3000, key_runs.MAX_ENTRY_COUNT])
-def test_merged_runs_find_every_digest_and_no_other(monkeypatch, max_entry_count):
+@pytest.fixture
+def blobs(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    monkeypatch.setattr("os.fdatasync", lambda _: None)
+    return LocalBlobs(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("partition_entry_count", "max_entry_count", "max_read_count"),
+    [(2**20, 2**24, 6), (500, 2**24, 6), (500, 3000, 12)],
+)
+async def test_merged_runs_find_every_digest_and_no_other(
+    blobs, monkeypatch, partition_entry_count, max_entry_count, max_read_count
+):
+    monkeypatch.setattr(key_runs, "PARTITION_ENTRY_COUNT", partition_entry_count)
     monkeypatch.setattr(key_runs, "MAX_ENTRY_COUNT", max_entry_count)
     generator, runs, expected = random.Random(0), [], {}
     for round_number in range(1, 301):
         entry_count = generator.choice([0, 1, 40, 200])
         entries = [(generator.randbytes(12).hex(), round_number) for _ in range(entry_count)]
         expected.update(entries)
-        entry_counts = [len(run) // key_runs.ENTRY_DTYPE.itemsize for run in runs]
-        kept_count = len(runs) - key_runs.count_runs_to_merge(entry_counts, entry_count)
-        runs[kept_count:] = [key_runs.create_run(entries, runs[kept_count:])]
-        assert len(runs) <= 9 + 2 * len(expected) / max_entry_count
-        assert len(runs[-1]) <= max_entry_count * key_runs.ENTRY_DTYPE.itemsize
-    for digest in generator.sample(sorted(expected), 1000):
-        assert [found for run in runs if (found := find_round(run, digest))] == [expected[digest]]
-        assert not any(find_round(run, generator.randbytes(12).hex()) for run in runs)
+        runs, acknowledgements = await extend_index(blobs, runs, entries, round_number)
+        assert len(acknowledgements) == runs[-1].partition_count
+        assert sum(run.entry_count for run in runs) == len(expected)
+        assert max(run.entry_count for run in runs) < 1.2 * partition_entry_count
+    for digest in generator.sample(sorted(expected), 500):
+        assert await find_indexed_round(blobs, runs, digest) == expected[digest]
+        blobs.read_sizes.clear()
+        assert await find_indexed_round(blobs, runs, generator.randbytes(12).hex()) is None
+        assert len(blobs.read_sizes) <= max_read_count
 
 
-def test_digests_with_zero_bytes_and_extreme_values_are_distinct():
-    digests = ["00" * 12, "00" * 11 + "01", "01" + "00" * 11, "ff" * 12]
-    run = key_runs.create_run((digest, index + 1) for index, digest in enumerate(digests))
-    assert [find_round(run, digest) for digest in digests] == [1, 2, 3, 4]
+async def test_digests_with_zero_bytes_and_at_partition_bounds_are_distinct(blobs, monkeypatch):
+    monkeypatch.setattr(key_runs, "PARTITION_ENTRY_COUNT", 3)
+    digests = ["00" * 12, "00" * 11 + "01", "01" + "00" * 11]
+    digests += ["7f" + "ff" * 11, "80" + "00" * 11, "ff" * 12]
+    entries = [(digest, index + 1) for index, digest in enumerate(digests)]
+    runs, _ = await extend_index(blobs, [], entries, 6)
+    assert [run.entry_count for run in runs] == [4, 2]
+    assert [(d, await find_indexed_round(blobs, runs, d)) for d in digests] == entries
+
+
+async def test_run_of_format_4_is_one_partition(blobs):
+    digest = "ab" * 12
+    name, _ = await blobs.replicate_blob("keys", 7, bytes.fromhex(digest) + b"\7\0\0\0")
+    record = {"last_round": 7, "entry_count": 1, "sha256": name.sha256}
+    assert await find_indexed_round(blobs, [msgspec.convert(record, KeyRun)], digest) == 7
+
+
+@pytest.mark.parametrize("site_count", [0, 1, 300])
+async def test_each_archived_receipt_is_read_alone(blobs, site_count):
+    generator = random.Random(0)
+    names = [f"site-é{number}" for number in generator.sample(range(1000), site_count)]
+    receipts = {name: generator.randbytes(generator.randrange(200, 400)) for name in names}
+    content = msgspec.msgpack.encode(ReceiptArchive(5, receipts, b"details"))
+    (name, _), files = await blobs.replicate_blob("receipts", 1, content), ReceiptFiles(blobs)
+    for absent_name in ("a", "site", "site-é", "site-é9990", "z" * 64):
+        assert await files.find_receipt(name, absent_name) is None
+    assert {each: await files.find_receipt(name, each) for each in names} == receipts
+    assert blobs.read_sizes == [len(content), *map(len, receipts.values())]

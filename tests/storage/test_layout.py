@@ -123,7 +123,28 @@ def test_node_ids_are_not_ring_positions(redundancy):
             tuple(node_ids[position] for position in stripe.nodes) for stripe in layout.stripes
         ]
     assert placement.list_shards(17, 13) == [2, 7, 12]
-    assert [placement.get_assignee(index, [2, 9, 40]) for index in (0, 2, 4, 7)] == [40, 2, 9, 40]
+    assert [placement.get_assignee(index, [2, 9, 40]) for index in (0, 2, 4, 7)] == [40, 9, 40, 40]
+
+
+@pytest.mark.parametrize("region_names", ["abc" * 9, "a" * 9 + "b" * 9 + "c" * 9, "aabbc"])
+def test_lost_region_leaves_each_shard_its_standby_and_the_survivors_equal_shares(region_names):
+    regions, shards = dict(enumerate(region_names)), range(172)
+    placement = Placement(Membership(1, tuple(regions)), regions, len(shards))
+    for lost_region in "abc":
+        live_nodes = [node for node in regions if regions[node] != lost_region]
+        lost_shards = [shard for shard in shards if placement.get_owner(shard) not in live_nodes]
+        assignees = [placement.get_assignee(shard, live_nodes) for shard in lost_shards]
+        assert assignees == list(map(placement.get_standby, lost_shards))
+        counts = list(map(assignees.count, live_nodes))
+        assert max(counts) - min(counts) <= 1
+
+
+@pytest.mark.parametrize("regions", [{}, dict.fromkeys(range(27), "a")])
+def test_standbys_are_spread_without_regions(regions):
+    placement = Placement(Membership(1, tuple(range(27))), regions, 172)
+    standbys = list(map(placement.get_standby, range(172)))
+    assert all(standby != placement.get_owner(shard) for shard, standby in enumerate(standbys))
+    assert max(map(standbys.count, range(27))) <= 9
 
 
 def test_shards_partition_the_images():

@@ -8,6 +8,7 @@ import pytest
 from petrel.protocol.errors import UnavailableError
 from petrel.storage.blob_store import BlobMissingError, BlobStore
 from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from tests.storage.fragments import write_fragments
 
 
 @contextmanager
@@ -38,13 +39,13 @@ def test_blob_stays_verified(tmp_path):
 
 def test_fragment_is_neither_missing_nor_deleted(tmp_path):
     store, name, extent = FragmentStore(tmp_path), AttemptKey(1, "attempt"), Extent(0, 7)
-    store.write_fragments([(name, 0, b"content")])
+    write_fragments(store, [(name, 0, b"content")])
     check_calls_are_postponed(
         [
             lambda: store.read_fragment(name, extent),
             lambda: list(store.read_fragments([(name, extent)])),
-            lambda: store.sync_file(name, [extent]),
-            store.list_files,
+            lambda: store.find_damaged_extents({name: [extent]}),
+            store.list_rounds,
         ]
     )
     assert store.read_fragment(name, extent) == b"content"

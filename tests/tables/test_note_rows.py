@@ -10,15 +10,16 @@ from petrel.tables.site_lists import read_site_list
 @pytest.mark.parametrize(
     ("pattern", "note"), [("{}.png", "Nachtrag"), ("{}", "second batch"), ("a-{}", "added 2027")]
 )
-def test_note_between_images_is_refused_until_the_id_column_is_confirmed(tmp_path, pattern, note):
+def test_note_between_images_is_refused_whichever_column_is_selected(tmp_path, pattern, note):
     image_ids = [pattern.format(index) for index in range(100, 140)]
-    image_ids.insert(20, note)
+    image_ids[20:20] = note, f"{note}b"
     (path := tmp_path / "set.csv").write_text(
         ",\n".join(["image_id,Edema\n" + image_ids[0], *image_ids[1:], ""])
     )
-    with pytest.raises(TableError, match=f"line 22: '{note}'"):
-        read_proxy_table(path, ColumnOptions())
-    assert read_proxy_table(path, ColumnOptions(id_column="image_id"))[0] == image_ids
+    for options in (ColumnOptions(), ColumnOptions(id_column="image_id")):
+        with pytest.raises(TableError, match=f"line 22: '{note}' and line 23: '{note}b'"):
+            read_proxy_table(path, options)
+    assert read_proxy_table(path, options, allow_irregular_ids=True)[0] == image_ids
 
 
 @pytest.mark.parametrize(

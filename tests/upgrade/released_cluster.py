@@ -7,20 +7,24 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
+import pytest
 
 from petrel.client.errors import ProblemError
+from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
-from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.test_proxy_set_update import write_table
 
 NODE_COUNT = 5
 SITE_COUNT = 40
 MIN_CONTRIBUTORS = 30
 SHAPE = (2100, 3)
 TIMEOUT_SECONDS = 120
+STALLED_ROUND = 5
 SETTINGS = {
     "round.period_seconds": 0,
     "round.window_seconds": 3600,
@@ -29,6 +33,11 @@ SETTINGS = {
     "aggregation.noise_sigma_logits": 10,
 }
 TRUTH = np.random.default_rng(0).normal(-2, 2, SHAPE)
+
+
+def select_formats(*format_versions):
+    """Return a mark that limits the `release` fixture. Format N is that of release 0.N.0."""
+    return pytest.mark.parametrize("release", format_versions, indirect=True)
 
 
 def create_predictions(round_number, site_index):
@@ -57,13 +66,21 @@ def check_labels(labels):
 class ReleasedCluster(LocalCluster):
     """One more site is enrolled than uploads, so a round closes only by command."""
 
-    def __init__(self, directory, release_python, settings, node_count=NODE_COUNT, **options):
-        super().__init__(
-            directory, node_count, *SHAPE, SETTINGS | settings, python=release_python, **options
-        )
-        self.release_python = release_python
+    def __init__(self, directory, release, settings=(), node_count=NODE_COUNT, **options):
+        settings, options["python"] = SETTINGS | dict(settings), release.python
+        super().__init__(directory / "cluster", node_count, *SHAPE, settings, **options)
+        self.release_python = release.python
+        self.environment = {"XDG_STATE_HOME": str(directory / "state")}
 
-    def enrol_sites(self):
+    def __enter__(self):
+        super().__enter__()
+        with ExitStack() as cleanup:
+            cleanup.push(self)
+            self._enrol_sites()
+            cleanup.pop_all()
+        return self
+
+    def _enrol_sites(self):
         names = [f"site-{index}" for index in range(SITE_COUNT + 1)]
         self.run_command(
             self.release_python,
@@ -80,6 +97,11 @@ class ReleasedCluster(LocalCluster):
         self.python = sys.executable
         self.start_node(node_index)
 
+    def upgrade_nodes(self):
+        self.stop_nodes()
+        self.start_nodes(sys.executable)
+        self.wait_until_ready()
+
     def stop_nodes(self):
         for node_index in range(self.node_count):
             self.kill_node(node_index)
@@ -93,16 +115,61 @@ class ReleasedCluster(LocalCluster):
         command = [python, "-m", "petrel", *arguments]
         if credentials_path is not None:
             command += ["--credentials", credentials_path]
-        environment = os.environ | {"XDG_STATE_HOME": str(self.directory / "state")}
         result = subprocess.run(
             list(map(str, command)),
             capture_output=True,
             text=True,
-            env=environment,
+            env=os.environ | self.environment,
             timeout=2 * TIMEOUT_SECONDS,
         )
         assert not check or result.returncode == 0, result.stderr
         return result
+
+    def run_operator_command(self, python, *arguments):
+        result = self.run_command(python, self.admin_credentials_path, *arguments, "--json")
+        return json.loads(result.stdout)
+
+    def upload_with_command(self, python, round_number, site_index):
+        np.save(path := self.directory / "upload.npy", create_predictions(round_number, site_index))
+        result = self.run_command(python, self.get_site_path(site_index), "upload", path, "--json")
+        assert json.loads(result.stdout)["round"] == round_number
+
+    def download_with_command(self, python, round_number):
+        """Every call shares one state directory, and so the cached teacher of the call before."""
+        path = self.directory / "teacher.npy"
+        options = ["--output", path, "--wait-for-round", round_number]
+        self.run_command(python, self.get_site_path(0), "download", *options)
+        return np.load(path)
+
+    def publish_with_commands(self, round_number, first_site_index=0):
+        self.upload_sites(round_number, range(first_site_index, SITE_COUNT - 1))
+        self.upload_with_command(sys.executable, round_number, SITE_COUNT - 1)
+        self.end_round(round_number, "close")
+        check_labels(labels := self.download_with_command(sys.executable, round_number))
+        version = json.loads(self.get_body(0, "/v1/teachers/latest"))["version"]
+        np.testing.assert_array_equal(labels, self.wait_for_labels(version))
+
+    def check_receipts(self, receipts):
+        for (round_number, site_index), original in receipts.items():
+            served = self.get_body(site_index, f"/v1/rounds/{round_number}/receipt")
+            assert served.startswith(original.removesuffix(b"}") + b',"round_state"')
+
+    def read_document(self, path):
+        return json.loads(
+            self.send_request(self.admin_credentials, "GET", f"/v1/admin/{path}").body
+        )
+
+    def read_upload_counts(self):
+        """Return those of the version history, by version."""
+        versions = self.read_document("history/versions")["versions"]
+        return {each["version"]: each["upload_count"] for each in versions}
+
+    def update_proxy_set(self, image_indices):
+        """Run the release's command. An index from SHAPE[0] on adds an image."""
+        image_ids = [f"image-{index:07d}" for index in image_indices]
+        findings = [f"finding-{index:02d}" for index in range(SHAPE[1])]
+        path = write_table(self.directory.parent, image_ids, findings)
+        self.run_operator_command(self.release_python, "proxy-set", "update", path)
 
     def send_request(self, credentials, method, path, **options):
         with Transport(credentials, retry_seconds=TIMEOUT_SECONDS) as transport:

@@ -6,6 +6,7 @@ from petrel.aggregation.inputs import ALGORITHM_VERSION, RoundInputs, compute_fa
 from petrel.aggregation.keys import (
     create_vote_hasher,
     derive_noise_key,
+    get_sample_size,
     select_pool_indices,
     select_sample_indices,
 )
@@ -28,6 +29,7 @@ __all__ = [
     "compute_fault_budgets",
     "create_vote_hasher",
     "derive_noise_key",
+    "get_sample_size",
     "get_teacher_codes",
     "merge_analyses",
     "select_pool_indices",

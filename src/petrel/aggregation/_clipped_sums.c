@@ -1,163 +1,76 @@
 /* Weighted sums of clipped votes. clipped_sums.py documents the arguments.
  *
- * The loops are plain C that the compiler vectorizes once per instruction set, except for the
- * look-ups and the AVX2 loop over 4-bit votes. */
+ * Narrow lanes are fast, so the totals widen in stages: a *group* of rows is added in bytes, a
+ * *batch* of groups in 16 bits, and all batches in 32 bits. */
 #include <Python.h>
 #include <stdint.h>
 #include <string.h>
 
-#define INLINE static inline __attribute__((always_inline))
-#define MIN(a, b) ((a) < (b) ? (a) : (b))
-#define MAX(a, b) ((a) > (b) ? (a) : (b))
-
-enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 4096, MAX_RUN_LENGTH = 255 };
-enum { PACKED_TABLE_SIZE = 16, PREFETCH_DISTANCE = 2, GROUP_ROW_COUNT = 8 };
+enum { TABLE_SIZE = 256, PACKED_TABLE_SIZE = 16, MAX_WINDOW_COUNT = 2 };
+enum { BLOCK_IMAGE_COUNT = 4096, BATCH_ROW_COUNT = UINT8_MAX, MAX_GROUP_ROW_COUNT = 16 };
 enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
-enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
+enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, FIELD_COUNT };
 
 typedef struct {
     const uint8_t *votes, *tables, *lower_bounds, *upper_bounds;
     const int32_t *rows, *weights;
     int32_t *output;
     Py_ssize_t site_stride, row_count, image_count;
-    int is_packed; /* Two votes per byte, the first in the low bits. */
+    int is_packed;    /* Two votes per byte, the first in the low bits. */
+    int window_count; /* With two, the output has only the weighted sums of each. */
 } Job;
 
-/* Unweighted totals of consecutive rows with one weight; narrow lanes make them fast. */
+/* Consecutive rows of one weight. */
 typedef struct {
-    uint16_t sums[BLOCK_IMAGE_COUNT];
-    uint8_t abstentions[BLOCK_IMAGE_COUNT], below[BLOCK_IMAGE_COUNT], above[BLOCK_IMAGE_COUNT];
-} Run;
+    const uint8_t *tables[MAX_GROUP_ROW_COUNT], *codes[MAX_GROUP_ROW_COUNT];
+    const uint8_t *next_codes[MAX_GROUP_ROW_COUNT];
+    int row_count;
+} Group;
 
-/* Maps `count` codes through `table`, and may write up to the end of the last cache line. Rows are
- * far apart and in no order, so it also prefetches `later_codes`, spread out to overlap the work. */
-typedef void Lookup(const uint8_t *table, const uint8_t *codes, const uint8_t *later_codes,
-                    uint8_t *output, Py_ssize_t count);
+typedef struct {
+    _Alignas(128) uint16_t sums[MAX_WINDOW_COUNT][BLOCK_IMAGE_COUNT];
+    uint8_t abstentions[BLOCK_IMAGE_COUNT];
+    uint8_t not_below[BLOCK_IMAGE_COUNT], not_above[BLOCK_IMAGE_COUNT];
+} Batch;
 
-INLINE void look_up_scalar(const uint8_t *table, const uint8_t *codes, const uint8_t *later_codes,
-                           uint8_t *output, Py_ssize_t count) {
-    __builtin_prefetch(later_codes);
-    for (Py_ssize_t i = 0; i < count; i++) output[i] = table[codes[i]];
-}
+typedef struct {
+    int32_t weighted_sums[MAX_WINDOW_COUNT][BLOCK_IMAGE_COUNT];
+    int32_t weighted_abstentions[BLOCK_IMAGE_COUNT], abstentions[BLOCK_IMAGE_COUNT];
+    int32_t not_below[BLOCK_IMAGE_COUNT], not_above[BLOCK_IMAGE_COUNT];
+} Totals;
 
-INLINE void unpack_scalar(const uint8_t *table, const uint8_t *pairs, const uint8_t *later_pairs,
-                          uint8_t *output, Py_ssize_t count) {
-    __builtin_prefetch(later_pairs);
-    for (Py_ssize_t i = 0; i < count / 2; i++) {
-        output[2 * i] = table[pairs[i] & 15];
-        output[2 * i + 1] = table[pairs[i] >> 4];
-    }
-    if (count % 2) output[count - 1] = table[pairs[count / 2] & 15];
-}
+typedef struct {
+    Batch batch;
+    Totals totals;
+    uint8_t lower[MAX_WINDOW_COUNT][BLOCK_IMAGE_COUNT], upper[MAX_WINDOW_COUNT][BLOCK_IMAGE_COUNT];
+    Py_ssize_t start, image_count, max_group_row_count;
+} Block;
 
-INLINE void add_row(Run *restrict run, const uint8_t *restrict votes, const uint8_t *restrict lower,
-                    const uint8_t *restrict upper, Py_ssize_t first, Py_ssize_t count) {
-    for (Py_ssize_t i = first; i < count; i++) {
-        uint8_t vote = votes[i], raised = MAX(vote, lower[i]), clipped = MIN(raised, upper[i]);
-        run->sums[i] += clipped;
-        run->abstentions[i] += vote == NAN_CODE;
-        run->below[i] += raised != vote;
-        run->above[i] += clipped != raised;
-    }
-}
-
-/* add_row treated each abstention as a vote above the upper bound; this removes it. */
-INLINE void add_run(const Job *job, const Run *restrict run, Py_ssize_t start, Py_ssize_t count,
-                    int32_t length, int32_t weight) {
-    const uint8_t *restrict lower = job->lower_bounds + start;
-    const uint8_t *restrict upper = job->upper_bounds + start;
-    int32_t *restrict output = job->output + start;
-    Py_ssize_t stride = job->image_count;
-#pragma GCC ivdep
-    for (Py_ssize_t i = 0; i < count; i++) {
-        int32_t vote_count = length - run->abstentions[i];
-        int32_t sum = run->sums[i] - run->abstentions[i] * upper[i] - vote_count * lower[i];
-        output[WEIGHTED_SUMS * stride + i] += weight * sum;
-        output[TOTAL_WEIGHTS * stride + i] += weight * vote_count;
-        output[VOTE_COUNTS * stride + i] += vote_count;
-        output[BELOW_COUNTS * stride + i] += run->below[i];
-        output[ABOVE_COUNTS * stride + i] += run->above[i] - run->abstentions[i];
-    }
-}
-
-INLINE const uint8_t *get_codes(const Job *job, Py_ssize_t index, Py_ssize_t start) {
-    Py_ssize_t row = job->rows[MIN(index, job->row_count - 1)];
+static inline const uint8_t *get_codes(const Job *job, Py_ssize_t index, Py_ssize_t start) {
+    Py_ssize_t row = job->rows[Py_MIN(index, job->row_count - 1)];
     return job->votes + row * job->site_stride + (start >> job->is_packed);
 }
 
-/* Like add_row for `row_count` packed rows from `index`. Returns how many images it has added. */
-typedef Py_ssize_t GroupAdder(const Job *job, Run *run, Py_ssize_t index, int row_count,
-                              Py_ssize_t start, Py_ssize_t count);
-
-INLINE void sum_rows(const Job *job, Lookup look_up, GroupAdder add_group, Py_ssize_t table_size) {
-    _Alignas(64) uint8_t votes[BLOCK_IMAGE_COUNT];
-    _Alignas(64) Run run;
-    for (Py_ssize_t start = 0; start < job->image_count; start += BLOCK_IMAGE_COUNT) {
-        Py_ssize_t count = MIN(BLOCK_IMAGE_COUNT, job->image_count - start);
-        for (Py_ssize_t index = 0; index < job->row_count;) {
-            int32_t weight = job->weights[index], length = 0;
-            while (length < MAX_RUN_LENGTH && index + length < job->row_count &&
-                   job->weights[index + length] == weight) {
-                length++;
-            }
-            memset(&run, 0, sizeof(run));
-            Py_ssize_t done = 0, stop = index + length;
-            for (Py_ssize_t first = index; add_group && first < stop; first += GROUP_ROW_COUNT) {
-                int row_count = MIN(GROUP_ROW_COUNT, stop - first);
-                done = add_group(job, &run, first, row_count, start, count);
-            }
-            for (; done < count && index < stop; index++) {
-                look_up(job->tables + job->rows[index] * table_size,
-                        get_codes(job, index, start + done),
-                        get_codes(job, index + PREFETCH_DISTANCE, start + done), votes + done,
-                        count - done);
-                add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, done,
-                        count);
-            }
-            index = stop;
-            add_run(job, &run, start, count, length, weight);
-        }
+static inline void select_group(const Job *job, const Block *block, Py_ssize_t index,
+                                Py_ssize_t stop, Group *group) {
+    int count = 1, max_count = Py_MIN(block->max_group_row_count, stop - index);
+    while (count < max_count && job->weights[index + count] == job->weights[index]) count++;
+    Py_ssize_t table_size = job->is_packed ? PACKED_TABLE_SIZE : TABLE_SIZE;
+    for (int row = 0; row < count; row++, index++) {
+        group->tables[row] = job->tables + job->rows[index] * table_size;
+        group->codes[row] = get_codes(job, index, block->start);
+        group->next_codes[row] = get_codes(job, index + MAX_GROUP_ROW_COUNT, block->start);
     }
+    group->row_count = count;
 }
 
-INLINE void run_job(const Job *job, Lookup look_up, Lookup unpack, GroupAdder add_group) {
-    if (job->is_packed) sum_rows(job, unpack, add_group, PACKED_TABLE_SIZE);
-    else sum_rows(job, look_up, NULL, TABLE_SIZE);
-}
-
-static void run_portable(const Job *job) { run_job(job, look_up_scalar, unpack_scalar, NULL); }
-
-#if defined(__x86_64__)
-#include "_clipped_sums_x86.h"
-#endif
-
-typedef struct {
-    const char *name;
-    void (*run)(const Job *job);
-    Lookup *unpack;
-} Variant;
-
-static Variant variants[3]; /* Those that this CPU supports, fastest first. */
-static Py_ssize_t variant_count;
-
-static void detect_variants(void) {
-    variant_count = 0;
-#if defined(__x86_64__)
-    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
-        __builtin_cpu_supports("avx512vbmi")) {
-        variants[variant_count++] = (Variant){"avx512", run_avx512, unpack_avx2};
-    }
-    if (__builtin_cpu_supports("avx2")) {
-        variants[variant_count++] = (Variant){"avx2", run_avx2, unpack_avx2};
-    }
-#endif
-    variants[variant_count++] = (Variant){"portable", run_portable, unpack_scalar};
-}
+#define KERNEL_HEADER "_clipped_sums_kernel.h"
+#include "_variants.h"
 
 static PyObject *list_variants(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(arguments)) {
     PyObject *names = PyList_New(variant_count);
     for (Py_ssize_t index = 0; names && index < variant_count; index++) {
-        PyObject *name = PyUnicode_FromString(variants[index].name);
+        PyObject *name = PyUnicode_FromString(VARIANT_NAMES[variant_count - 1 - index]);
         if (!name || PyList_SetItem(names, index, name) < 0) Py_CLEAR(names);
     }
     return names;
@@ -173,20 +86,24 @@ static int has_valid_rows(const Py_buffer *votes, const Py_buffer *tables, Py_ss
                                    tables->len == votes->shape[0] * TABLE_SIZE);
 }
 
-static int has_valid_sizes(const Py_buffer *buffers) {
-    Py_ssize_t image_count = buffers[LOWER_BOUNDS].len;
+static int has_valid_sizes(const Py_buffer *buffers, int window_count) {
+    if (window_count < 1 || window_count > MAX_WINDOW_COUNT) return 0;
+    Py_ssize_t image_count = buffers[LOWER_BOUNDS].len / window_count;
+    Py_ssize_t field_count = window_count == 1 ? FIELD_COUNT : window_count;
     if (!has_valid_rows(&buffers[VOTES], &buffers[TABLES], image_count)) return 0;
     Py_ssize_t site_count = buffers[VOTES].shape[0];
     const int32_t *rows = buffers[ROWS].buf;
     for (size_t index = 0; index < buffers[ROWS].len / sizeof(int32_t); index++) {
         if (rows[index] < 0 || rows[index] >= site_count) return 0;
     }
-    return buffers[WEIGHTS].len == buffers[ROWS].len && buffers[UPPER_BOUNDS].len == image_count &&
-           buffers[OUTPUT].len == OUTPUT_COUNT * image_count * (Py_ssize_t)sizeof(int32_t);
+    return buffers[WEIGHTS].len == buffers[ROWS].len &&
+           buffers[UPPER_BOUNDS].len == buffers[LOWER_BOUNDS].len &&
+           buffers[OUTPUT].len == field_count * image_count * (Py_ssize_t)sizeof(int32_t);
 }
 
-static PyObject *run_variant(Py_ssize_t variant_index, const Py_buffer *buffers) {
-    if (variant_index < 0 || variant_index >= variant_count || !has_valid_sizes(buffers)) {
+static PyObject *run_variant(Py_ssize_t variant_index, int window_count, const Py_buffer *buffers) {
+    if (variant_index < 0 || variant_index >= variant_count ||
+        !has_valid_sizes(buffers, window_count)) {
         return PyErr_Format(PyExc_ValueError,
                             "expected variant_index < %zd, uint8 votes [site, image] with "
                             "contiguous images, and other arrays of matching size",
@@ -202,26 +119,28 @@ static PyObject *run_variant(Py_ssize_t variant_index, const Py_buffer *buffers)
         .output = buffers[OUTPUT].buf,
         .site_stride = buffers[VOTES].strides[0],
         .row_count = buffers[ROWS].len / sizeof(int32_t),
-        .image_count = buffers[LOWER_BOUNDS].len,
+        .image_count = buffers[LOWER_BOUNDS].len / window_count,
+        .window_count = window_count,
         .is_packed = buffers[TABLES].len == buffers[VOTES].shape[0] * PACKED_TABLE_SIZE,
     };
     Py_BEGIN_ALLOW_THREADS
-    variants[variant_index].run(&job);
+    SELECT_VARIANT(run_job, variant_index)(&job);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
 static PyObject *add_clipped_sums(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_ssize_t variant_index;
+    int window_count;
     PyObject *votes, *result = NULL;
     Py_buffer buffers[BUFFER_COUNT] = {0};
-    if (!PyArg_ParseTuple(arguments, "nOy*y*y*y*y*w*", &variant_index, &votes, &buffers[TABLES],
-                          &buffers[ROWS], &buffers[WEIGHTS], &buffers[LOWER_BOUNDS],
-                          &buffers[UPPER_BOUNDS], &buffers[OUTPUT])) {
+    if (!PyArg_ParseTuple(arguments, "niOy*y*y*y*y*w*", &variant_index, &window_count, &votes,
+                          &buffers[TABLES], &buffers[ROWS], &buffers[WEIGHTS],
+                          &buffers[LOWER_BOUNDS], &buffers[UPPER_BOUNDS], &buffers[OUTPUT])) {
         return NULL;
     }
     if (PyObject_GetBuffer(votes, &buffers[VOTES], PyBUF_STRIDES) == 0) {
-        result = run_variant(variant_index, buffers);
+        result = run_variant(variant_index, window_count, buffers);
     }
     for (size_t index = 0; index < BUFFER_COUNT; index++) PyBuffer_Release(&buffers[index]);
     return result;
@@ -241,8 +160,9 @@ static PyObject *fill_unpacked(PyObject *Py_UNUSED(module), PyObject *arguments)
             Py_BEGIN_ALLOW_THREADS
             for (Py_ssize_t row = 0; row < pairs.shape[0]; row++) {
                 const uint8_t *votes = (uint8_t *)pairs.buf + row * pairs.strides[0];
-                variants[0].unpack((uint8_t *)tables.buf + row * PACKED_TABLE_SIZE, votes, votes,
-                                   (uint8_t *)output.buf + row * image_count, image_count);
+                SELECT_VARIANT(unpack_row, 0)(
+                    (uint8_t *)tables.buf + row * PACKED_TABLE_SIZE, votes,
+                    (uint8_t *)output.buf + row * image_count, image_count);
             }
             Py_END_ALLOW_THREADS
             result = Py_NewRef(Py_None);

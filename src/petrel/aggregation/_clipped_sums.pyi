@@ -4,6 +4,7 @@ from numpy.typing import NDArray
 def list_variants() -> list[str]: ...
 def add_clipped_sums(
     variant_index: int,
+    window_count: int,
     votes: NDArray[np.uint8],
     tables: NDArray[np.uint8],
     rows: NDArray[np.int32],

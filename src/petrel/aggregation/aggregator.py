@@ -16,8 +16,9 @@ from petrel.aggregation import analysis, keys
 from petrel.aggregation.collusion_scan import first_releases, merge_selections, plan_scans
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
+from petrel.aggregation.network_size import check_noise_level
 from petrel.aggregation.release import combine_shard
-from petrel.aggregation.state import estimate_state, get_teacher_codes
+from petrel.aggregation.state import STATE_DTYPE, estimate_state, get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
@@ -26,11 +27,8 @@ from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
 from petrel.protocol.votes import (
-    VOTE_VERSION,
-    FixedRanges,
     Probabilities,
     Rows,
-    create_fixed_ranges,
     get_block_image_count,
     get_rounding_phase,
 )
@@ -45,11 +43,11 @@ class Aggregator:
     """Combines the predictions of successive rounds into teachers.
 
     `rosters` is a bool array [site, finding] of approved findings; None approves all. `settings`
-    is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
+    is an AggregationSettings, or overrides such as {"min_contributors": 20}. With a cluster's
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
-    NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
-    that an earlier release opened. These five may be reassigned between rounds.
+    NaN for none. `code_table_version` is that of the round; it is lower if an earlier release
+    opened it. These five may be reassigned between rounds.
     """
 
     def __init__(
@@ -70,17 +68,15 @@ class Aggregator:
                 raise ValueError(f"{name}_count is {count!r}; expected a positive integer")
         self.secret = secrets.token_bytes(32) if secret is None else secret
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
-        self.settings = _convert_settings(settings or {})
+        self.settings = _convert_settings(settings or {}, site_count)
         self.reference_labels = reference_labels
         if code_table_version not in VOTE_FORMATS:
-            raise ValueError(f"code_table_version is {code_table_version!r}; expected 1 or 2")
+            raise ValueError(
+                f"code_table_version is {code_table_version!r}; expected one of {[*VOTE_FORMATS]}"
+            )
         self.code_table_version = code_table_version
         self.rounding_phases: dict[int, int] = {}
         """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
-        self.vote_versions: dict[int, int] = {}
-        """Overrides by site index. An upload that release 0.2.0 or 0.3.0 encoded has 1."""
-        self.fixed_ranges: dict[int, FixedRanges] = {}
-        """By site index: `vote_conversion.compute_fixed_ranges`, for a converted upload."""
         self.version = 0
         """The number of teachers so far."""
         self.round_number = 0
@@ -89,7 +85,7 @@ class Aggregator:
         """The last round's statistics; rows are its sites by ascending index."""
         self.excluded_until: dict[tuple[int, int], int] = {}
         """The last round of each of the scan's limits, by (site index, finding index)."""
-        self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
+        self._state = np.zeros((image_count, finding_count), STATE_DTYPE)
         self._image_keys = np.arange(image_count)
         self._image_key_count = image_count
         _convert_reference_labels(reference_labels, self._state.shape)
@@ -247,15 +243,12 @@ class Aggregator:
         image_count, finding_count = self._state.shape
         values = np.vstack([next(uploads) for _ in sites])
         site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in sites]
-        site_versions = [self.vote_versions.get(i, VOTE_VERSION) for i in sites]
-        phases, versions = np.repeat([site_phases, site_versions], finding_count, axis=1)
+        phases = np.repeat(site_phases, finding_count)
         splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
         step = get_block_image_count(image_count, finding_count)
         blocks = np.split(values, range(step, image_count, step), axis=1)
-        no_ranges = create_fixed_ranges(image_count, finding_count)
-        fixed_ranges = np.hstack([self.fixed_ranges.get(i, no_ranges) for i in sites])
-        for block, ranges in zip(blocks, fixed_ranges, strict=True):
-            rows = self._format.encode_block(block, phases, versions, ranges)
+        for block in blocks:
+            rows = self._format.encode_block(block, phases)
             splitter.add_block(rows.reshape(len(sites), finding_count, -1), block.shape[1])
         return list(splitter.slices)
 
@@ -276,7 +269,7 @@ class Aggregator:
             elif first_pairs := [pair for pair in pairs if pair[1] in findings]:
                 inputs = first_releases.add_limits(inputs, first_pairs)
                 statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
-        parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
+        parent_sha256 = hashlib.sha256(np.ascontiguousarray(self._state).data).hexdigest()
         noise_key = keys.derive_noise_key(
             self.secret,
             inputs,
@@ -449,7 +442,9 @@ def _convert_reference_labels(labels: ArrayLike | None, shape: tuple[int, ...]) 
     return array
 
 
-def _convert_settings(settings: AggregationSettings | Mapping[str, object]) -> AggregationSettings:
+def _convert_settings(
+    settings: AggregationSettings | Mapping[str, object], site_count: int
+) -> AggregationSettings:
     """Validate like the server; the constructor of AggregationSettings checks no range."""
     if isinstance(settings, AggregationSettings):
         settings = {name: getattr(settings, name) for name in settings.__struct_fields__}
@@ -458,9 +453,11 @@ def _convert_settings(settings: AggregationSettings | Mapping[str, object]) -> A
         for name, value in settings.items()
     }
     try:
-        return override_settings(Settings(), overrides).aggregation
+        result = override_settings(Settings(), overrides).aggregation
+        check_noise_level(site_count, result)
     except ApiError as error:
         raise ValueError(str(error)) from error
+    return result
 
 
 def _convert_predictions(

@@ -3,18 +3,25 @@
 Sites distill from every teacher. If their private labels are a share e of their loss, a bias b of
 one round therefore moves the teacher by b / e, so a bias of 0.01 logits matters. The window, the
 weights and faulty sites each cause a larger one. This step measures the result of all of them on
-the sample, and returns the map of codes that cancels it. It keeps no state between rounds.
+the sample, and returns the map of codes that cancels it.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
-from petrel.aggregation.calibration import Calibration
+from petrel.aggregation.calibration import Calibration, interpolate_by_convergence
 from petrel.aggregation.clipped_sums import Integers
-from petrel.aggregation.consensus import multiply_exactly
 from petrel.aggregation.levels import Doubles, Floats, Mask, compute_probabilities, solve_level
-from petrel.aggregation.state import CENTERS_PER_LOGIT, State, get_teacher_codes
+from petrel.aggregation.site_rows import count_selected, multiply_exactly
+from petrel.aggregation.state import (
+    CENTERS_PER_LOGIT,
+    State,
+    get_centers,
+    get_teacher_codes,
+    select_corrected_cells,
+)
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
 GAIN_RANGE = (0.8, 1.25)
@@ -23,9 +30,10 @@ OUTLIER_DEVIATIONS = 3.5
 """A site whose level is this far from the typical one has no influence on it."""
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
-MAX_FIRST_LEVEL_LOSS = 0.25
+MAX_LEVEL_LOSS = 0.25
 """In logits, in either direction. Overconfident sites overstate a rare finding by more, and the
 linear estimate diverges if the positives are near a probability of 1."""
+MIN_CORRECTION_SHARE = 1 / 2
 ROUNDING_BIAS_LOGITS, ROUNDING_SLOPE = -0.0065, 0.998
 """4-bit votes round ties down, and their upper levels are further apart."""
 MIN_BIASED_DEVIATION_CODES = 2.4
@@ -49,14 +57,19 @@ class Aligner:
     has_4_bits: bool
     fault_budget: int
 
-    def fit_map(self, centers: Integers, is_covered: Mask) -> tuple[float, float]:
-        """Return the gain and the offset that align the resting `centers` [image], in codes.
+    @cached_property
+    def _has_voted(self) -> Mask:
+        return np.asarray(self.votes != NAN_CODE)
+
+    def fit_map(self, centers: Integers, is_covered: Mask) -> tuple[float, float, bool]:
+        """Return the gain and the offset that align the resting `centers` [image], in codes, and
+        whether the offset includes a level correction.
 
         Only the `is_covered` images count. The last bits of the result depend on the CPU;
         the calibration's float32 values drop them.
         """
         if not self.calibration.needs_alignment:
-            return 1, 0
+            return 1, 0, False
         sharpening = self.calibration.sharpening
         importances = self.calibration.importances * is_covered
         pivot = round(importances @ centers / importances.sum())
@@ -67,17 +80,43 @@ class Aligner:
         slope = np.clip(slope, *np.divide(GAIN_RANGE, sharpening * CENTERS_PER_LOGIT))
 
         logits = level + slope * positions
-        if not self.parent_state.any():
-            logits += self._estimate_level_loss(logits)
+        level_loss = interpolate_by_convergence(
+            self.calibration.deviation, 0, self._estimate_level_loss(logits)
+        )
         slope *= sharpening
-        mean_probability = compute_probabilities(logits[is_covered]).mean()
-        level = solve_level(slope * positions[is_covered], mean_probability)
+        level, corrected_level = (
+            solve_level(
+                slope * positions[is_covered],
+                compute_probabilities(logits[is_covered] + offset).mean(),
+            )
+            for offset in (0, level_loss)
+        )
+        correction = corrected_level - level
 
         biases = importances * self._estimate_label_biases(level + slope * positions, importances)
         level -= biases.sum() / importances.sum()
         slope -= (biases * positions).sum() / max(importances @ positions**2, 1)
-        level -= MIN_LOGIT + slope * pivot
-        return slope * CENTERS_PER_LOGIT, level * CODES_PER_LOGIT
+        correction = self._limit_correction(correction, level + slope * positions, importances)
+        level += correction - MIN_LOGIT - slope * pivot
+        return slope * CENTERS_PER_LOGIT, level * CODES_PER_LOGIT, correction != 0
+
+    def _limit_correction(self, correction: float, logits: Doubles, importances: Doubles) -> float:
+        """Return the part of the level `correction` of the uncorrected `logits` that is safe.
+
+        Distillation would multiply it. So after a first release it only holds the parent's level,
+        and it ends for good once the votes have covered half of it.
+        """
+        weights = importances * (self.parent_state != 0)
+        if not weights.any():
+            return correction
+        if (
+            correction == 0
+            or 2 * weights @ select_corrected_cells(self.parent_state) < weights.sum()
+        ):
+            return 0
+        parent_logits = MIN_LOGIT + get_centers(self.parent_state) / CENTERS_PER_LOGIT
+        share = float(np.average(parent_logits - logits, weights=weights)) / correction
+        return correction * min(share, 1) * (share > MIN_CORRECTION_SHARE)
 
     def _fit_typical_site(self, positions: Doubles, importances: Doubles) -> tuple[float, float]:
         """Regress each site's logits on `positions`; return the typical intercept and slope.
@@ -87,11 +126,12 @@ class Aligner:
         feature that some sites lack, which sets those sites further apart. The typical votes, and
         not a site's slope, relate the images that it scored to all images.
         """
-        has_voted = self.votes != NAN_CODE
+        has_voted = self._has_voted
         weights = np.stack([importances, importances * self.calibration.consensus], axis=1)
         columns = np.hstack([weights, weights * positions[:, None]])
         totals, consensus_sums, sums, products = multiply_exactly(has_voted, columns).T
-        vote_sums, vote_products = multiply_exactly(self.votes * has_voted, weights).T
+        abstained = weights.sum(axis=0)[:, None] - np.stack([totals, consensus_sums])
+        vote_sums, vote_products = multiply_exactly(self.votes, weights).T - NAN_CODE * abstained
         means, vote_means = np.array([sums, vote_sums]) / totals.clip(min=1)
         covariances = (products - consensus_sums * means).clip(min=1)
         slopes = (vote_products - consensus_sums * vote_means) / covariances
@@ -111,14 +151,14 @@ class Aligner:
 
         Votes that scatter around the consensus have a higher mean probability than it has. That
         gap is real if each site knows only a part of the signal, and an artifact if the sites are
-        merely noisy. Distillation would multiply the artifact, so only a first release counts it.
+        merely noisy.
         """
-        probabilities, has_voted = compute_probabilities(logits), self.votes != NAN_CODE
+        probabilities, has_voted = compute_probabilities(logits), self._has_voted
         expected_sums = multiply_exactly(has_voted, np.ceil(probabilities * PROBABILITY_ONE))
-        actual_sums = self.mean_probabilities * has_voted.sum(axis=1) * PROBABILITY_ONE
+        actual_sums = self.mean_probabilities * count_selected(has_voted) * PROBABILITY_ONE
         gap = _compute_biweight_mean(np.log(actual_sums.clip(min=1) / expected_sums.clip(min=1)))
         gap /= np.average(1 - probabilities, weights=probabilities)
-        return float(np.clip(gap, -MAX_FIRST_LEVEL_LOSS, MAX_FIRST_LEVEL_LOSS))
+        return float(np.clip(gap, -MAX_LEVEL_LOSS, MAX_LEVEL_LOSS))
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""

@@ -5,8 +5,9 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 """
 
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,9 +15,11 @@ from petrel.aggregation import weighting
 from petrel.aggregation.alignment import Aligner
 from petrel.aggregation.calibration import CONVERGENCE_DEVIATIONS, Calibration, fit_calibration
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
+from petrel.aggregation.corroboration import find_corroborated_sites
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.keys import draw_integers
+from petrel.aggregation.keys import draw_integers, draw_subset
+from petrel.aggregation.level_conflicts import has_image_type_bias, has_opposed_groups
 from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, Mask, apply_tables
 from petrel.aggregation.reference_labels import (
     compute_max_prevalence,
@@ -25,6 +28,7 @@ from petrel.aggregation.reference_labels import (
 )
 from petrel.aggregation.secret_weights import draw_secret_factors
 from petrel.aggregation.shared_images import SharedImages
+from petrel.aggregation.site_rows import count_votes, list_row_blocks
 from petrel.aggregation.state import State, round_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
@@ -35,7 +39,7 @@ from petrel.aggregation.statistics import (
     SiteStatistics,
 )
 from petrel.aggregation.tracking import CalibratedSample
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_CORRELATION = 0.15
@@ -58,6 +62,22 @@ class FindingSample:
         levels = CODE_LEVELS if self.levels is None else self.levels
         return np.broadcast_to(levels, (len(self.votes), levels.shape[-1]))
 
+    def select_images(self, indices: NDArray[np.int64]) -> Self:
+        votes = np.empty((len(self.votes), len(indices)), np.uint8)
+        # `take` first copies an array whose rows are not adjacent.
+        for rows in list_row_blocks(len(votes)):
+            self.votes[rows].take(indices, axis=1, out=votes[rows], mode="clip")
+        return replace(self, votes=votes, parent_state=self.parent_state[indices])
+
+
+class FindingScreening(NamedTuple):
+    has_passed: Mask
+    """[site]: the upload counts toward `round.min_uploads`."""
+    has_usable_votes: Mask
+    """[site]. With `enable_screening` off, `analyze_finding` also counts sites that abstain."""
+    has_quorum: bool
+    """Whether a sampled image has a quorum of counted votes."""
+
 
 class _Screening(NamedTuple):
     fit: ConsensusFit
@@ -73,8 +93,8 @@ def analyze_finding(
 ) -> bytes:
     """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
     inputs = inputs.select_finding(finding_index)
-    scores = StandardScores(sample.votes, sample.get_levels())
-    screening, weights = _screen_with_references(inputs, sample, scores)
+    sample, scores, screening = _screen_sample(secret, inputs, sample)
+    screening, weights = _screen_with_references(inputs, sample, scores, screening)
     _, priors, categories, _ = screening
     calibration = _calibrate_sites(inputs, sample, scores, screening)
     if calibration is None:
@@ -84,23 +104,30 @@ def analyze_finding(
 
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
     sites = calibrated.sites.copy()
+    codes = apply_tables(calibrated.tile.tables[:, 0], sample.votes)
+    counted_codes = codes[priors > 0]
+    center_codes = weighting.locate_majorities(
+        counted_codes,
+        round_centers(calibrated.centers),
+        inputs.fault_budgets[0],
+        calibrated.window.width,
+    )
     if inputs.settings.enable_collusion_filter:
-        codes = apply_tables(calibrated.tile.tables[:, 0], sample.votes)
         residuals = weighting.Residuals(
-            codes, round_centers(calibrated.centers), calibrated.window, calibration.importances
+            codes, center_codes, calibrated.window, calibration.importances
         )
         order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
         # An honest group may lack a feature of the teacher. If it had less influence than on a
         # median of the unrounded votes, distillation would narrow the teacher to that feature.
         is_converged = calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]
-        factors, is_in_family = weighting.compute_group_weights(
+        factors, is_in_correlated_group = weighting.compute_group_weights(
             residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
         )
         if is_converged:
-            is_in_family &= factors < weighting.MAX_CONVERGED_FAMILY_FACTOR
+            is_in_correlated_group &= factors < weighting.MAX_CONVERGED_GROUP_FACTOR
             factors = factors.clip(min=calibrated.scatter / max(calibration.deviation, 1))
-        sites["group"][is_in_family] = Group.FAMILY
-        categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
+        sites["group"][is_in_correlated_group] = Group.CORRELATED
+        categories[is_in_correlated_group & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
@@ -114,23 +141,27 @@ def analyze_finding(
     aligner = Aligner(*site_votes, parent_state, calibration, has_4_bits, inputs.fault_budgets[0])
     aligned = replace(calibrated, sites=sites).fit_window(parent_state, aligner)
     parameters = aligned.choose_steps(parent_state, get_update_precision(version))
+    if has_image_type_bias(
+        counted_codes, center_codes, calibrated.is_covered, inputs.fault_budgets[0]
+    ):
+        parameters = msgspec.structs.replace(parameters, has_image_type_bias=True)
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()
 
 
-def find_quorum(
-    inputs: RoundInputs, finding_index: int, sample: FindingSample
-) -> tuple[Mask, bool]:
-    """Return the sites with usable votes, and whether a sampled image has a quorum.
-
-    With `enable_screening` off, `analyze_finding` also counts sites that abstain on the finding.
-    """
-    inputs = inputs.select_finding(finding_index)
-    scores = StandardScores(sample.votes, sample.get_levels())
-    is_counted = _screen_without_references(inputs, scores).priors > 0
-    votes = sample.votes[is_counted]
-    [quorum] = inputs.get_cell_quorums([len(votes)])
-    has_quorum = bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
-    return is_counted & (scores.vote_shares >= inputs.min_vote_shares), has_quorum
+def screen_finding(
+    secret: bytes, inputs: RoundInputs, sample: FindingSample, min_peer_count: int
+) -> FindingScreening:
+    """Take the first step of `analyze_finding`, for `inputs` with one finding."""
+    sample, scores, screening = _screen_sample(secret, inputs, sample)
+    is_counted, has_voted = screening.priors > 0, scores.vote_shares >= inputs.min_vote_shares
+    [quorum] = inputs.get_cell_quorums([int(is_counted.sum())])
+    rows = np.flatnonzero(has_voted & inputs.may_vote[:, 0])
+    order = np.argsort(draw_integers(secret, "screening panel", inputs.round_number, len(rows)))
+    return FindingScreening(
+        find_corroborated_sites(scores, rows[order], min_peer_count, MIN_CORRELATION),
+        is_counted & has_voted,
+        bool((count_votes(sample.votes, is_counted) >= quorum).any()),
+    )
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -143,15 +174,33 @@ def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics
     )
 
 
+def _screen_sample(
+    secret: bytes, inputs: RoundInputs, sample: FindingSample
+) -> tuple[FindingSample, StandardScores, _Screening]:
+    """Screen on `sample_image_count` of the images, or on all if the rejections cost the quorum.
+
+    The sites may agree only on the positives of a very rare finding, which that subset can lack.
+    """
+    image_count, size = len(sample.parent_state), inputs.settings.sample_image_count
+    subset = sample.select_images(draw_subset(secret, inputs.round_number, image_count, size))
+    for images in [subset, sample] if image_count > size else [sample]:
+        scores = StandardScores(images.votes, images.get_levels())
+        screening = _screen_without_references(inputs, scores)
+        missing_count = inputs.trusted_vote_counts[0] - np.count_nonzero(screening.priors)
+        is_rejected = np.isin(screening.categories, (Category.CONSTANT, Category.UNCORRELATED))
+        if not 0 < missing_count <= is_rejected.sum():
+            break
+    return images, scores, screening
+
+
 def _screen_with_references(
-    inputs: RoundInputs, sample: FindingSample, scores: StandardScores
+    inputs: RoundInputs, sample: FindingSample, scores: StandardScores, screening: _Screening
 ) -> tuple[_Screening, Doubles]:
     """Return the screening, and the weights that the reference labels give the counted sites.
 
     Colluders who know the truth can win nearly all of that weight. So it chooses the consensus
     only of a finding that has too few voters to be trusted either way, and never its level.
     """
-    screening = _screen_without_references(inputs, scores)
     is_candidate = screening.priors + screening.rejected_weights > 0
     labels = sample.reference_labels
     if (
@@ -237,8 +286,13 @@ def _calibrate_sites(
     [quorum] = inputs.get_cell_quorums([int(np.count_nonzero(priors))])
     shared = SharedImages(sample.votes, sample.get_levels(), priors, quorum)
     calibration = fit_calibration(fit, shared, priors, sample.parent_state, is_enabled)
-    if not is_enabled or np.count_nonzero(priors) >= inputs.trusted_vote_counts[0]:
+    if not is_enabled:
         return calibration
+    if np.count_nonzero(priors) >= inputs.trusted_vote_counts[0]:
+        is_disputed = has_opposed_groups(
+            shared, calibration.biases[priors > 0], inputs.fault_budgets[0]
+        )
+        return None if is_disputed else calibration
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
     return shrink_calibration(
         inputs,
@@ -260,8 +314,7 @@ def _bound_prevalence(
         return 1
     reference_scores = scores.locate_consensus(sample.reference_votes, priors)
     vote_counts, reference_counts = (
-        np.count_nonzero(votes[priors > 0] != NAN_CODE, axis=0)
-        for votes in (sample.votes, sample.reference_votes)
+        count_votes(votes, priors > 0) for votes in (sample.votes, sample.reference_votes)
     )
     is_positive = sample.reference_labels & (reference_counts >= vote_counts[is_covered].min())
     return compute_max_prevalence(

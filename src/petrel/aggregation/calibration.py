@@ -58,6 +58,8 @@ class Calibration:
     max_shifts: Doubles
     bias_radii: Doubles
     upper_bias_radii: Doubles
+    biases: Doubles
+    """[site]: its level minus the typical site's on the same images, in logits."""
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
     score_deviation: float
@@ -70,6 +72,8 @@ class Calibration:
     sharpening: float
     """The factor in `gains` that undoes the shrinkage from combining."""
     needs_alignment: bool
+    raw_votes: SampledVotes
+    """Those of the counted sites, without the calibration."""
 
 
 def interpolate_by_convergence(deviation: float, converged: float, unconverged: float) -> float:
@@ -141,6 +145,7 @@ def fit_calibration(
         (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * CODES_PER_LOGIT,
         bias_radius * ratios.clip(min=1),
         upper_radius * ratios.clip(min=1),
+        levels - typical_levels,
         compute_quantile(gains * scatters, weights),
         score_deviation,
         fit.consensus,
@@ -148,19 +153,20 @@ def fit_calibration(
         importances,
         sharpening,
         needs_alignment=is_enabled and not is_stretched,
+        raw_votes=shared.sampled,
     )
 
 
-def estimate_deviation(sampled: SampledVotes, raw: SampledVotes, calibration: Calibration) -> float:
+def estimate_deviation(sampled: SampledVotes, calibration: Calibration) -> float:
     """Return `calibration.deviation`, or more if the votes on likely positives scatter further.
 
     In a window that misses most of those votes, a center rises slowly from their median, and the
     guard and the support test reject it. Images count by their probability; the ratio is squared
-    because the many negatives still dilute it. A scatter that the uncalibrated votes `raw` lack is
+    because the many negatives still dilute it. A scatter that the uncalibrated votes lack is
     the calibration's own error, and does not count. They also lack the sharpening, and so does
     their radius.
     """
-    radius = ceil(NEAR_DEVIATIONS * calibration.deviation)
+    raw, radius = calibration.raw_votes, ceil(NEAR_DEVIATIONS * calibration.deviation)
     raw_radius = ceil(NEAR_DEVIATIONS * calibration.deviation / calibration.sharpening)
     sums = sampled.compute_sums(sampled.medians, Window(radius, radius))
     raw_sums = raw.compute_sums(raw.medians, Window(raw_radius, raw_radius))

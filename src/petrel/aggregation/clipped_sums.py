@@ -60,8 +60,34 @@ def compute_clipped_sums(
     """
     if output is None:
         output = np.zeros((len(ClippedSums._fields), len(lower_bounds)), np.int32)
+    return _add_sums(votes, tables, voters, lower_bounds[None], upper_bounds[None], variant, output)
+
+
+def sum_in_two_windows(
+    votes: Codes,
+    tables: Codes,
+    voters: Voters,
+    lower_bounds: Codes,
+    upper_bounds: Codes,
+    variant: str = VARIANTS[0],
+) -> Integers:
+    """Return only the `weighted_sums` [window, image], for bounds [window, image], in one pass."""
+    output = np.zeros(lower_bounds.shape, np.int32)
+    return _add_sums(votes, tables, voters, lower_bounds, upper_bounds, variant, output)
+
+
+def _add_sums(
+    votes: Codes,
+    tables: Codes,
+    voters: Voters,
+    lower_bounds: Codes,
+    upper_bounds: Codes,
+    variant: str,
+    output: Integers,
+) -> Integers:
     add_clipped_sums(
         VARIANTS.index(variant),
+        len(lower_bounds),
         votes if votes.strides[1] == 1 else np.ascontiguousarray(votes),
         np.ascontiguousarray(tables),
         voters.rows,

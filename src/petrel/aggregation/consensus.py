@@ -18,6 +18,7 @@ from petrel.aggregation.levels import (
     build_tables,
     compute_probabilities,
 )
+from petrel.aggregation.site_rows import count_codes, count_votes, list_row_blocks, multiply_exactly
 from petrel.aggregation.state import CENTER_BITS
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import (
@@ -30,7 +31,6 @@ MEAN_SCORE = MAX_CODE // 2
 SCORES_PER_DEVIATION = 20
 CONSENSUS_WINDOW = Window(8, 8)
 MIN_DEVIATION_LOGITS = 1e-5
-BLOCK_ROW_COUNT = 64
 SELF_CORRELATION_MARGIN = 2
 """One of n independent voters correlates with their consensus at up to about 1 / sqrt(n)."""
 MIN_Z_SCORE = 3
@@ -55,23 +55,20 @@ class StandardScores:
 
     def __init__(self, votes: Codes, levels: Floats) -> None:
         """`votes` is [site, image], and `levels` is [site, level]."""
-        level_count = levels.shape[1]
-        counts = np.array([np.bincount(row, minlength=level_count) for row in votes])
-        counts *= ~np.isnan(levels)
-        vote_counts: NDArray[np.int64] = counts.sum(axis=1)
-        self.vote_shares = vote_counts / votes.shape[1]
-        self._divisors = np.maximum(vote_counts, 1)
-        logits = np.nan_to_num(levels)
-        means, self.deviations = self._compute_moments(counts, logits)
-        self._gains = SCORES_PER_DEVIATION / self.deviations.clip(min=MIN_DEVIATION_LOGITS)
-        self._offsets = MEAN_SCORE - self._gains * means
-        self.tables = build_tables(levels, self._gains, self._offsets)
-        # These differ from MEAN_SCORE and SCORES_PER_DEVIATION by the tables' clipping.
-        self._score_moments = self._compute_moments(counts, self.tables[:, :level_count])
-        self._votes, self._scores = votes, apply_tables(self.tables, votes)
-        probabilities = compute_probabilities(logits.astype(np.float64))
-        self.mean_probabilities = (counts * probabilities).sum(axis=1) / self._divisors
-        self.max_probabilities = np.where(counts > 0, probabilities, 0).max(axis=1)
+        parts = [_describe_sites(votes[rows], levels[rows]) for rows in list_row_blocks(len(votes))]
+        self.tables = np.concatenate([tables for tables, _ in parts])
+        (
+            vote_counts,
+            self.deviations,
+            self.mean_probabilities,
+            self.max_probabilities,
+            self._gains,
+            self._offsets,
+            *self._score_moments,
+        ) = np.hstack([summary for _, summary in parts])
+        self.vote_shares, self._divisors = vote_counts / votes.shape[1], vote_counts.clip(min=1)
+        self._votes, self.codes = votes, apply_tables(self.tables, votes)
+        self._has_abstained = self.codes == NAN_CODE
 
     def locate_consensus(self, votes: Codes, weights: NDArray[np.integer]) -> Integers:
         """Return a robust mean of the standard scores of `votes` [site, image], as centers."""
@@ -82,12 +79,11 @@ class StandardScores:
         """Regress every site on the consensus with these `weights`."""
         centers = self.locate_consensus(self._votes, weights)
         consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
-        has_abstained = self._scores == NAN_CODE
-        consensus[has_abstained[weights > 0].all(axis=0)] = 0
+        consensus[count_votes(self.codes, weights > 0) == 0] = 0
         powers = np.stack([consensus, consensus**2], axis=1)
-        abstained = multiply_exactly(has_abstained, powers)
+        abstained = multiply_exactly(self._has_abstained, powers)
         means, squares = (powers.sum(axis=0) - abstained).T / self._divisors
-        products = multiply_exactly(self._scores, consensus) - NAN_CODE * abstained[:, 0]
+        products = multiply_exactly(self.codes, consensus) - NAN_CODE * abstained[:, 0]
         deviations = np.sqrt(np.maximum(squares - means**2, 1))
         score_means, score_deviations = self._score_moments
         score_deviations = np.maximum(score_deviations, 1)
@@ -119,25 +115,38 @@ class StandardScores:
     def _correlate_with_others(self, row: int, weights: NDArray[np.int64]) -> tuple[float, int]:
         """Return the correlation, and the count of images that `row` shares with other voters."""
         weights = weights * (np.arange(len(weights)) != row)
-        has_voted = self._scores != NAN_CODE
+        has_voted = ~self._has_abstained
         is_shared = has_voted[row] & has_voted[weights > 0].any(axis=0)
         centers = self.locate_consensus(self._votes, weights)
-        pairs = np.stack([self._scores[row], centers]).astype(np.int64)[:, is_shared]
+        pairs = np.stack([self.codes[row], centers]).astype(np.int64)[:, is_shared]
         sums, image_count = pairs.sum(axis=1), pairs.shape[1]
         covariances = (image_count * (pairs @ pairs.T) - np.outer(sums, sums)).astype(np.float64)
         return covariances[0, 1] / max(np.sqrt(covariances.diagonal().prod()), 1), image_count
 
-    def _compute_moments(
-        self, counts: NDArray[np.int64], values: Floats | Codes
-    ) -> tuple[Doubles, Doubles]:
-        shares = counts / self._divisors[:, None]
-        means = (shares * values).sum(axis=1)
-        return means, np.sqrt((shares * np.square(values - means[:, None])).sum(axis=1))
 
-
-def multiply_exactly(matrix: NDArray[np.uint8 | np.bool_], integers: Doubles) -> Doubles:
-    """Convert a few rows at a time, which keeps them in the cache."""
-    starts = range(0, len(matrix), BLOCK_ROW_COUNT)
-    return np.concatenate(
-        [matrix[start : start + BLOCK_ROW_COUNT].astype(np.float64) @ integers for start in starts]
+def _describe_sites(votes: Codes, levels: Floats) -> tuple[Codes, Doubles]:
+    """Return the tables of standard scores, and the fields [field, site] of StandardScores."""
+    level_count, is_level = levels.shape[1], ~np.isnan(levels)
+    counts = (count_codes(votes)[:, :level_count] * is_level).astype(np.float64)
+    vote_counts, logits = counts.sum(axis=1), np.where(is_level, levels, 0).astype(np.float64)
+    shares = counts / vote_counts.clip(min=1)[:, None]
+    means, deviations = _compute_moments(shares, logits)
+    gains = SCORES_PER_DEVIATION / deviations.clip(min=MIN_DEVIATION_LOGITS)
+    offsets = MEAN_SCORE - gains * means
+    tables, probabilities = build_tables(levels, gains, offsets), compute_probabilities(logits)
+    summary = (
+        vote_counts,
+        deviations,
+        (counts * probabilities).sum(axis=1) / vote_counts.clip(min=1),
+        (probabilities * (counts > 0)).max(axis=1),
+        gains,
+        offsets,
+        # These differ from MEAN_SCORE and SCORES_PER_DEVIATION by the tables' clipping.
+        *_compute_moments(shares, tables[:, :level_count].astype(np.float64)),
     )
+    return tables, np.stack(summary)
+
+
+def _compute_moments(shares: Doubles, values: Doubles) -> tuple[Doubles, Doubles]:
+    means = (shares * values).sum(axis=1)
+    return means, np.sqrt((shares * np.square(values - means[:, None])).sum(axis=1))

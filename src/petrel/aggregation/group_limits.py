@@ -1,7 +1,7 @@
-"""The limit on the joint pull of a finding's families and of the groups that the scan has found.
+"""The limit on the joint residual sum of correlated groups and of those that the scan has found.
 
-The limit is a 1-Lipschitz function of that pull, and otherwise reads only weights and abstentions,
-so it does not raise the sensitivity of the sum.
+The limit is a 1-Lipschitz function of that sum, and otherwise reads only weights and abstentions,
+so it does not raise the sensitivity.
 """
 
 from collections.abc import Callable, Sequence
@@ -21,10 +21,10 @@ def sum_with_limits(
     voters: Sequence[FindingVoters],
     widths: Integers,
 ) -> Integers:
-    """Keep the joint pull up to its limit, and take it to 0 from there to twice the limit.
+    """Keep the joint residual sum up to its limit, and take it to 0 from there to twice the limit.
 
     `sum_rows` takes each finding's rows. It returns the fields of ClippedSums
-    [field, finding, image], the first being the pull. `widths` is [finding, 1].
+    [field, finding, image], the first being the residual sum. `widths` are in codes.
     """
     fields = sum_rows([finding.unlimited for finding in voters])
     if not any(len(finding.limited.rows) for finding in voters):

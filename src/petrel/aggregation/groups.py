@@ -1,4 +1,4 @@
-"""Lowers the weight of minorities of sites that pull the teacher in a direction of their own.
+"""Lowers the weight of minorities of sites that move the teacher in a direction of their own.
 
 Honest sites differ from each other along many directions, but along each one they form a
 continuum. Colluders, and honest sites with a shared model, form a cluster apart from the rest.
@@ -9,7 +9,9 @@ of misconduct.
 from math import sqrt
 
 import numpy as np
+from numpy.typing import NDArray
 
+from petrel.aggregation.group_search import sum_member_rows
 from petrel.aggregation.levels import Doubles, Floats
 
 MIN_SEPARATION = 4
@@ -21,7 +23,7 @@ SITES_PER_RIDGE = 75
 REFINEMENT_COUNT = 2
 MAX_CANDIDATE_COUNT = 60
 SIMILARITY_STEPS = 2**12
-MAX_DIRECT_INVERSE_SIZE = 80
+MAX_DIRECT_INVERSE_SIZE = 24
 
 
 def compute_group_factors(cosines: Doubles, group_size: int) -> Doubles:
@@ -31,9 +33,11 @@ def compute_group_factors(cosines: Doubles, group_size: int) -> Doubles:
     group does less harm, so it must be further apart to lose weight.
     """
     similarities = whiten_cosines(cosines, SITES_PER_RIDGE)
-    evidence = np.ones(len(cosines))
+    # Colluders that mask a shift with independent noise resemble no site much, each other included.
+    norms = np.einsum("ij,ij->i", similarities, similarities, dtype=np.float64)
+    noisy_rows, evidence = np.argsort(norms, kind="stable"), np.ones(len(cosines))
     for size in {max(group_size // n, min(group_size, MIN_SUBGROUP_SIZE)) for n in SUBGROUP_COUNTS}:
-        memberships, separations = _find_groups(similarities, size)
+        memberships, separations = _find_groups(similarities, noisy_rows[:size])
         site_separations = (memberships * separations[:, None]).max(axis=0)
         evidence = np.maximum(
             evidence, (site_separations / MIN_SEPARATION) ** 2 * size / group_size
@@ -57,29 +61,32 @@ def whiten_cosines(cosines: Doubles, sites_per_ridge: int) -> Floats:
 
 
 def _invert_positive_definite(matrix: Doubles) -> Doubles:
-    """Invert by blocks. Matrix products make this twice as fast as `inv` at 600 rows."""
+    """Invert by blocks, in place. Matrix products make this faster than `inv` and than `potri`."""
     if len(matrix) <= MAX_DIRECT_INVERSE_SIZE:
-        return np.asarray(np.linalg.inv(matrix), np.float64)
+        matrix[:] = np.linalg.inv(matrix)
+        return matrix
     half = len(matrix) // 2
-    first_inverse = _invert_positive_definite(matrix[:half, :half])
-    solution = first_inverse @ matrix[:half, half:]
-    last = _invert_positive_definite(matrix[half:, half:] - matrix[half:, :half] @ solution)
-    corner = -solution @ last
-    return np.block([[first_inverse - corner @ solution.T, corner], [corner.T, last]])
+    first, corner, last = matrix[:half, :half], matrix[:half, half:], matrix[half:, half:]
+    solution = -(_invert_positive_definite(first) @ corner)
+    last += corner.T @ solution
+    np.matmul(solution, _invert_positive_definite(last), out=corner)
+    first += corner @ solution.T
+    matrix[half:, :half] = corner.T
+    return matrix
 
 
-def _find_groups(similarities: Floats, group_size: int) -> tuple[Doubles, Doubles]:
-    """Return memberships from 0 to 1 [candidate group, site], and each candidate's separation."""
-    site_count = len(similarities)
+def _find_groups(similarities: Floats, noisy_rows: NDArray[np.intp]) -> tuple[Doubles, Doubles]:
+    """Return memberships from 0 to 1 [candidate group, site], and each candidate's separation.
+
+    Every candidate has the size of `noisy_rows`, which are the start of one.
+    """
+    site_count, group_size = len(similarities), len(noisy_rows)
     # Each row of loadings projects all sites on one candidate group, first a single site.
     loadings = similarities[:: -(-site_count // MAX_CANDIDATE_COUNT)]
-    # Colluders that mask a shift with independent noise resemble no site much, each other included.
-    norms = np.einsum("ij,ij->i", similarities, similarities, dtype=np.float64)
-    noisy_rows = np.argsort(norms, kind="stable")[:group_size]
     loadings = np.vstack([loadings, similarities[noisy_rows].sum(axis=0)])
     for _ in range(REFINEMENT_COUNT):
         thresholds = np.partition(loadings, -group_size, axis=1)[:, -group_size, None]
-        loadings = (loadings >= thresholds).astype(np.float32) @ similarities
+        loadings = sum_member_rows(loadings >= thresholds, similarities)
     ordered = np.sort(loadings, axis=1).astype(np.float64)
     medians = ordered[:, site_count // 2, None]
     distances = np.maximum(ordered[:, -group_size:].mean(axis=1, keepdims=True) - medians, 1)

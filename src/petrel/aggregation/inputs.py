@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from functools import cached_property
-from math import ceil, comb, isqrt
+from functools import cached_property, lru_cache
+from math import ceil, comb, floor, isqrt
 from typing import Self
 
 import numpy as np
@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.noise_schedule import BASE_VOTE_COUNT, FIRST_RELEASE_PRECISION, MAX_VOTE_COUNT
 
-ALGORITHM_VERSION = 5
-COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5)
+ALGORITHM_VERSION = 6
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5, 6)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
@@ -85,25 +85,17 @@ class RoundInputs:
 
     @cached_property
     def safe_vote_counts(self) -> NDArray[np.int32]:
-        """[finding]: the fewest votes with which a cell is first trusted without a support test.
-
-        It is 0 if `min_contributors` is set so low for the noise that unanimous votes would fail,
-        and the fault budget is below the noise's deviation. More noise than the default always
-        has the test; it keeps more cells provisional.
-        """
-        budgets, multiplier = np.array(self.fault_budgets, np.int32), _get_multiplier(self.settings)
-        safe_counts = [_compute_safe_vote_count(b, multiplier) for b in self.fault_budgets]
-        if multiplier > _get_multiplier(AggregationSettings()):
-            return np.array(safe_counts, np.int32)
-        min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
-        is_testable = self.trusted_vote_counts >= min_testable_counts
-        return np.where(is_testable | (budgets >= ceil(multiplier)), safe_counts, 0).astype(
-            np.int32
-        )
+        """[finding]: the fewest votes with which a first release needs no support test."""
+        multiplier = _get_multiplier(self.settings)
+        counts = [_compute_safe_vote_count(budget, multiplier) for budget in self.fault_budgets]
+        return np.array(counts, np.int32)
 
     def select_finding(self, index: int) -> Self:
         """Return the inputs of a round that has only this finding."""
-        columns = slice(index, index + 1)
+        return self.select_findings(range(index, index + 1))
+
+    def select_findings(self, indices: range) -> Self:
+        columns = slice(indices.start, indices.stop)
         return replace(
             self,
             may_vote=self.may_vote[:, columns],
@@ -126,6 +118,18 @@ def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:
     return max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin)
 
 
+def get_min_testable_count(fault_budget: int, settings: AggregationSettings) -> int:
+    """Return the fewest unanimous votes that can pass the support test, or 0 if any quorum can.
+
+    A quorum's honest votes outnumber `fault_budget`, which suffices if that reaches the noise's
+    standard deviation. Below it, the noise alone makes many labels wrong.
+    """
+    multiplier = min(_get_multiplier(settings), _get_multiplier(AggregationSettings()))
+    if fault_budget >= multiplier:
+        return 0
+    return fault_budget + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
+
+
 def get_trusted_vote_count(
     permitted_count: int, fault_budget: int, settings: AggregationSettings
 ) -> int:
@@ -140,6 +144,7 @@ def get_trusted_vote_count(
     noise_quorum = 2 * fault_budget + ceil(MARGIN_PER_NOISE_MULTIPLIER * _get_multiplier(settings))
     return max(
         get_min_vote_count(fault_budget, settings),
+        get_min_testable_count(fault_budget, settings),
         ceil(VOTES_PER_LIKELY_FAULT * group_size),
         min(noise_quorum, permitted_count // 2),
     )
@@ -183,15 +188,18 @@ def _compute_safe_vote_count(fault_budget: int, multiplier: Fraction) -> int:
     return 2 * fault_budget + ceil(margin_per_vote * max(noise_count, Fraction(base_count)))
 
 
+@lru_cache(maxsize=1024)
 def _compute_hypergeometric_quantile(site_count: int, faulty_count: int, member_count: int) -> int:
-    """Use exact integers, so that every node derives the same budget."""
-    max_count = min(faulty_count, member_count)
-    if member_count == site_count:
-        return max_count
-    honest_count = site_count - faulty_count
-    remaining = BUDGET_CONFIDENCE * comb(site_count, member_count)
-    for count in range(max_count):
-        remaining -= comb(faulty_count, count) * comb(honest_count, member_count - count)
-        if remaining <= 0:
-            return count
-    return max_count
+    """Use exact integers, so that every node derives the same budget.
+
+    It runs on the event loop, so each term follows from the previous one by a small ratio.
+    """
+    honest_count, count = site_count - faulty_count, min(faulty_count, member_count)
+    max_tail = floor((1 - BUDGET_CONFIDENCE) * comb(site_count, member_count))
+    tail = term = comb(faulty_count, count) * comb(honest_count, member_count - count)
+    while tail <= max_tail:
+        term *= count * (honest_count - member_count + count)
+        count -= 1
+        term //= (faulty_count - count) * (member_count - count)
+        tail += term
+    return count

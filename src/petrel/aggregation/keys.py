@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.inputs import ALGORITHM_VERSION, RoundInputs
 from petrel.aggregation.statistics import SiteStatistics
-from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.aggregation_settings import MAX_SAMPLE_IMAGE_COUNT, AggregationSettings
 from petrel.protocol.proxy_set import Indices
 
 
@@ -43,13 +43,32 @@ def select_pool_indices(
     return np.sort(candidates[np.argsort(priorities[candidates], kind="stable")[:size]])
 
 
+def get_sample_size(
+    image_count: int, settings: AggregationSettings, algorithm_version: int = ALGORITHM_VERSION
+) -> int:
+    """Return how many images the uploads of a round with `algorithm_version` store as a sample."""
+    max_size = MAX_SAMPLE_IMAGE_COUNT if algorithm_version >= 6 else settings.sample_image_count
+    return min(get_pool_size(image_count, settings), max_size)
+
+
 def select_sample_indices(
-    secret: bytes, round_number: int, images: int | Indices, settings: AggregationSettings
+    secret: bytes,
+    round_number: int,
+    images: int | Indices,
+    settings: AggregationSettings,
+    algorithm_version: int = ALGORITHM_VERSION,
 ) -> NDArray[np.int64]:
-    """Return the sorted rows of the round's sample, a subset of the pool."""
+    """Return the sorted rows of the round's sample: the whole pool, unless that is too large."""
     pool = select_pool_indices(secret, images, settings)
-    order = np.argsort(draw_integers(secret, "sample", round_number, len(pool)), kind="stable")
-    return np.sort(pool[order[: settings.sample_image_count]])
+    image_count = images if isinstance(images, int) else len(images)
+    size = get_sample_size(image_count, settings, algorithm_version)
+    return pool[draw_subset(secret, round_number, len(pool), size)]
+
+
+def draw_subset(secret: bytes, round_number: int, count: int, size: int) -> NDArray[np.int64]:
+    """Return up to `size` sorted indices below `count`."""
+    order = np.argsort(draw_integers(secret, "sample", round_number, count), kind="stable")
+    return np.sort(order[:size])
 
 
 def create_vote_hasher(secret: bytes) -> blake3:

@@ -1,7 +1,7 @@
 """Secret factors of the sites' weights, which hide that one site is absent or has changed.
 
-An absence moves the teacher along that site's deviation from the others. So each round *mutes* a
-secret set of sites, which moves the teacher in the same way. The set changes at every time scale,
+An absence moves the teacher along that site's deviation from the others. So each round downweights
+a secret set of sites, which moves the teacher in the same way. The set changes at every time scale,
 so a longer window of versions averages little of it away. journal/privacy.md has the alternatives.
 """
 
@@ -15,28 +15,30 @@ from petrel.aggregation.statistics import MAX_WEIGHT
 PERIODS = (1, 5, 25, 125, 625, 3125)
 """In rounds. A site's score sums one random term per period, each redrawn at its own phase."""
 MASKING_SITE_COUNT = 40
-"""The muting changes the teacher about as much as this many sites' absences, in variance."""
-MIN_MUTED_SHARE = 1 / 8
+"""The downweighting changes the teacher about as much as this many sites' absences, in variance."""
+MIN_DOWNWEIGHTED_SHARE = 1 / 8
 """In a large network, a smaller set would change too little over long windows."""
-MUTED_FACTOR = 1 / MAX_WEIGHT
+DOWNWEIGHTED_FACTOR = 1 / MAX_WEIGHT
 TERM_BITS = 32
 
 
 def draw_secret_factors(secret: bytes, round_number: int, site_indices: list[int]) -> Doubles:
-    """Return 1 or MUTED_FACTOR for each of the sites that count on a finding.
+    """Return 1 or DOWNWEIGHTED_FACTOR for each of the sites that count on a finding.
 
     Scores do not depend on the finding: a reader could average independent ones over findings.
     """
     scores = _draw_scores(secret, round_number, max(site_indices) + 1)[site_indices]
     factors = np.ones(len(site_indices))
-    factors[np.argsort(scores, kind="stable")[: get_muted_count(len(site_indices))]] = MUTED_FACTOR
+    factors[np.argsort(scores, kind="stable")[: get_downweighted_count(len(site_indices))]] = (
+        DOWNWEIGHTED_FACTOR
+    )
     return factors
 
 
-def get_muted_count(site_count: int) -> int:
+def get_downweighted_count(site_count: int) -> int:
     """At most half. Fewer than MASKING_SITE_COUNT sites cannot spare enough to hide one."""
     count = site_count * min(site_count, MASKING_SITE_COUNT) // (site_count + MASKING_SITE_COUNT)
-    return max(count, int(MIN_MUTED_SHARE * site_count))
+    return max(count, int(MIN_DOWNWEIGHTED_SHARE * site_count))
 
 
 def _draw_scores(secret: bytes, round_number: int, site_count: int) -> NDArray[np.uint64]:

@@ -11,9 +11,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers, Voters
-from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, multiply_exactly
+from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS
 from petrel.aggregation.inputs import select_covered_images
 from petrel.aggregation.levels import Doubles, Floats, Mask, build_raw_tables
+from petrel.aggregation.site_rows import (
+    compute_voter_medians,
+    count_codes,
+    count_votes,
+    multiply_exactly,
+)
 from petrel.aggregation.state import CENTERS_PER_LOGIT, round_centers
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
@@ -66,17 +72,17 @@ class SharedImages:
         tables = build_raw_tables(levels)
         sampled = SampledVotes(votes, tables, Voters.from_weights(weights))
         medians = sampled.locate_centers(MEDIAN_WINDOW)
-        vote_counts = np.count_nonzero(votes[weights > 0] != NAN_CODE, axis=0)
+        vote_counts = count_votes(votes, weights > 0)
         self.is_covered = select_covered_images(vote_counts, quorum, quorum)
         self._agreeing_counts = _count_agreeing_votes(sampled, medians)
         has_agreement = self._agreeing_counts >= MIN_AGREEING_SHARE * vote_counts
         self.is_fallback = _select_fallback_images(medians, has_agreement, self.is_covered)
-        self._sampled, self._levels, self._vote_counts = sampled, levels, vote_counts
+        self.sampled, self._levels, self._vote_counts = sampled, levels, vote_counts
         self._has_voted = (votes != NAN_CODE) & self.is_covered
         # A site without a covered image is compared on all images that it scored.
         is_isolated = ~self._has_voted.any(axis=1)
         self._has_voted[is_isolated] = votes[is_isolated] != NAN_CODE
-        self._votes, self._weights = votes * self._has_voted, weights
+        self._votes, self._weights = votes * self._has_voted.view(np.uint8), weights
         self._medians = medians.astype(np.float64)
         self._lowest_levels = levels[:, 0].astype(np.float64)
         self._spacings = (levels[:, MAX_CODE] - self._lowest_levels) / MAX_CODE
@@ -84,11 +90,22 @@ class SharedImages:
     def has_biases_above(self, logit: float, biases: Doubles, importances: Doubles) -> bool:
         """Return whether more votes agree without `biases` [site], on the images above `logit`."""
         tables = build_raw_tables(self._levels - biases.astype(np.float32)[:, None])
-        unbiased = replace(self._sampled, tables=tables)
+        unbiased = replace(self.sampled, tables=tables)
         gains = _count_agreeing_votes(unbiased, unbiased.medians) - self._agreeing_counts
         is_above = self.is_covered & (self._medians > (logit - MIN_LOGIT) * CENTERS_PER_LOGIT)
         weights = importances * (is_above & ~self.is_fallback)
         return bool(weights @ gains > MAX_FAULTY_AGREEMENT_GAIN * (weights @ self._vote_counts))
+
+    def locate_group_medians(self, indices: NDArray[np.intp]) -> Integers:
+        """Return [image]: the median code of the counted sites with these `indices` among them.
+
+        It is NAN_CODE unless those sites have over a quarter of a covered image's votes.
+        """
+        weights, rows = np.zeros_like(self._weights), np.flatnonzero(self._weights)[indices]
+        weights[rows] = 1
+        medians = replace(self.sampled, voters=Voters.from_weights(weights)).medians
+        has_votes = 4 * self._has_voted[rows].sum(axis=0) > self._vote_counts
+        return np.where(has_votes & ~self.is_fallback, round_centers(medians), NAN_CODE)
 
     def compare_levels(self, importances: Doubles) -> tuple[Doubles, Doubles, Doubles]:
         """Return each site's mean logit, the typical site's mean logit on the same images, and the
@@ -108,11 +125,11 @@ class SharedImages:
 
         `scatter` is the typical distance of a vote from the median, in logits.
         """
-        has_voted = self._has_voted & ~self.is_fallback
-        ones, counts = (~self.is_fallback).astype(np.float64), has_voted.sum(axis=1).clip(min=1)
-        votes = self._votes * has_voted
-        means = votes.sum(axis=1, dtype=np.uint32) / counts
-        squares = np.square(votes, dtype=np.uint16).sum(axis=1, dtype=np.uint32) / counts
+        ones = (~self.is_fallback).astype(np.float64)
+        counts = multiply_exactly(self._has_voted, ones).clip(min=1)
+        histograms = count_codes(self._votes * (~self.is_fallback).view(np.uint8))
+        codes = np.arange(NAN_CODE + 1, dtype=np.int32)
+        means, squares = (np.einsum("ij,j", histograms, codes**power) / counts for power in (1, 2))
         deviations = self._spacings * np.sqrt((squares - means**2).clip(min=0))
         deviations = deviations.clip(min=MIN_DEVIATION_LOGITS)
         variances = self._average_images(self._medians**2, ones)
@@ -128,9 +145,4 @@ class SharedImages:
         return np.asarray(sums / totals.clip(min=1))
 
     def _compute_voter_medians(self, values: Doubles) -> Doubles:
-        """Return [image]: the weighted median of `values` [site] over the image's voters."""
-        rows = np.flatnonzero(self._weights)
-        rows = rows[np.argsort(values[rows], kind="stable")]
-        weights = self._has_voted[rows] * self._weights[rows, None].astype(np.uint8)
-        totals = weights.T.cumsum(axis=1, dtype=np.int32)
-        return np.asarray(values[rows[(totals > totals[:, -1:] // 2).argmax(axis=1)]])
+        return compute_voter_medians(values, self._weights, self._has_voted)

@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.levels import Floats, round_to_codes
+from petrel.aggregation._site_rows import fill_site_tables
+from petrel.aggregation.levels import Floats
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, Codes
 
 SHIFT_DECAY_CODES_PER_LOGIT = CODES_PER_LOGIT / 2
@@ -20,6 +21,8 @@ OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY = 0.75, 3
 """In codes per code, for a correction away from the pivot and toward it. Only the first must be
 below 1 to keep the order of the votes."""
 UNLIMITED_BIAS_CODES = 8
+_LINE_FIELDS = ("gain", "offset", "pivot", "pivot_code")
+_LIMIT_FIELDS = ("radius", "max_shift", "bias_radius", "upper_bias_radius")
 
 
 def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
@@ -30,23 +33,14 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     `radius` logits from the pivot. Beyond `bias_radius` below it and `upper_bias_radius` above it,
     a code returns to its uncalibrated value.
     """
-    fields = sites[..., None]
-    distances = levels - fields["pivot"]
-    unscaled = fields["pivot_code"] + CODES_PER_LOGIT * distances
-    decays = SHIFT_DECAY_CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["radius"], 0)
-    limits = np.maximum(fields["max_shift"] - decays, UNLIMITED_SHIFT_CODES)
-    codes = (levels * fields["gain"] + fields["offset"]).clip(unscaled - limits, unscaled + limits)
-
-    biases = fields["pivot_code"] - CODES_PER_LOGIT * (fields["pivot"] - MIN_LOGIT)
-    max_corrections = np.abs(biases) + fields["max_shift"]
-    uncalibrated, is_above = CODES_PER_LOGIT * (levels - MIN_LOGIT), distances > 0
-    radii = np.where(is_above, fields["upper_bias_radius"], fields["bias_radius"])
-    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - radii, 0)
-    outward, inward = (
-        np.maximum(max_corrections - decay * excesses, UNLIMITED_BIAS_CODES)
-        for decay in (OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY)
+    shape = (*sites.shape, levels.shape[-1])
+    constants = [CODES_PER_LOGIT, MIN_LOGIT, SHIFT_DECAY_CODES_PER_LOGIT, UNLIMITED_SHIFT_CODES]
+    constants += [OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY, UNLIMITED_BIAS_CODES]
+    tables = np.empty(shape, np.uint8)
+    fill_site_tables(
+        np.ascontiguousarray(np.broadcast_to(levels, shape), np.float32),
+        np.stack([sites[name].ravel() for name in _LINE_FIELDS + _LIMIT_FIELDS], axis=-1),
+        np.array(constants, np.float32),
+        tables,
     )
-    lower_bounds = uncalibrated - np.where(is_above, inward, outward)
-    upper_bounds = uncalibrated + np.where(is_above, outward, inward)
-    codes.clip(lower_bounds, upper_bounds, out=codes)
-    return round_to_codes(codes)
+    return tables

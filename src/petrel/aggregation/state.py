@@ -1,19 +1,20 @@
-"""The 16-bit state of a cell: its *center*, which is a noisy estimate, and its published code.
+"""The state of a cell: its *center*, which is a noisy estimate, and its published code.
 
-| Bits  | Content                                                             |
-| ----- | ------------------------------------------------------------------- |
-| 8..15 | the published code                                                  |
-| 3..7  | the center minus the published code, in eighths of a code, plus 16  |
-| 2     | 1 if any version so far has published the cell as trusted           |
-| 0..1  | the Tier in this version                                            |
+| Bits   | Content                                                             |
+| ------ | ------------------------------------------------------------------- |
+| 23     | 1 if the center has the level correction (`alignment.py`)           |
+| 20..22 | 1 plus the evidence (`support.py`) of an unverified cell, or else 0 |
+| 16..19 | the run length (`cell_windows.py`), in two's complement             |
+| 8..15  | the published code                                                  |
+| 3..7   | the center minus the published code, in eighths of a code, plus 16  |
+| 2      | 1 if any version so far has published the cell as trusted           |
+| 0..1   | the Tier in this version                                            |
+
+A cell is *unverified* if it has had a quorum, but has not passed the support test.
 
 The published code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
 deadband of 2/3 of the stride. Both keep patches small (journal/teacher-wait.md).
 A cell that was never released has state 0.
-
-A saturated cell publishes no code. Bits 8..15 have its rounded center, bits 3..4 the remainder in
-quarters of a code plus 2, and bits 5..7 its *converged count*: the updates that found it near the
-votes, minus those that did not.
 """
 
 from enum import IntEnum
@@ -25,26 +26,27 @@ from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.levels import Mask
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
 
-State = NDArray[np.uint16]
+State = NDArray[np.uint32]
+STATE_DTYPE = np.dtype("<u4")
 
 CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
-MAX_CONVERGED_COUNT = 7
 
 _DEADBAND = 2 << CENTER_BITS
+_CORRECTED_FLAG = 1 << 23
+_EVIDENCE_SHIFT = 20
+_UNVERIFIED_MASK = 0b111 << _EVIDENCE_SHIFT
+_RUN_LENGTH_SHIFT = 16
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
-_CONVERGED_COUNT_SHIFT = 5
 _HALF_CODE = 1 << CENTER_BITS - 1
 _TRUSTED_BEFORE_FLAG = 0b100
 _TIER_MASK = 0b11
 
 
 class Tier(IntEnum):
-    SATURATED = 0
-    """Withheld, because the center follows saturated votes or has not yet left their level."""
     WITHHELD = 1
     PROVISIONAL = 2
     TRUSTED = 3
@@ -60,9 +62,7 @@ def get_teacher_codes(state: State, include_provisional: bool = False) -> Codes:
 def get_centers(state: State) -> Integers:
     """The result is meaningless where the state is 0."""
     offsets = state >> _OFFSET_SHIFT & 2 * _DEADBAND - 1
-    is_saturated = select_saturated_cells(state)
-    offsets[is_saturated] = offsets[is_saturated] % _HALF_CODE * 2 + (_DEADBAND - _HALF_CODE)
-    return ((state >> _CODE_SHIFT << CENTER_BITS) + offsets).astype(np.int32) - _DEADBAND
+    return np.asarray((_get_codes(state) << CENTER_BITS) + offsets.view(np.int32) - _DEADBAND)
 
 
 def round_centers(centers: Integers) -> Integers:
@@ -75,15 +75,44 @@ def select_previously_trusted_cells(state: State) -> Mask:
     return is_trusted_before
 
 
+def select_corrected_cells(state: State) -> Mask:
+    is_corrected: Mask = state & _CORRECTED_FLAG != 0
+    return is_corrected
+
+
+def get_run_lengths(state: State) -> Integers:
+    return (state << 28 - _RUN_LENGTH_SHIFT).view(np.int32) >> 28
+
+
+def get_evidence(state: State) -> Integers:
+    return np.asarray(np.maximum((state & _UNVERIFIED_MASK) >> _EVIDENCE_SHIFT, 1) - 1, np.int32)
+
+
 def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
     """Return the cells whose center is updated, and those whose center is found from scratch.
 
-    Colluders may control a provisional cell's votes. So a cell starts again when `tiers` first has
-    it as trusted, and from then on moves only while it is trusted.
+    `tiers` follow from the vote counts alone. Colluders may control the votes of a cell without a
+    quorum. So a cell restarts when it first has one, and from then on moves only while it has one.
     """
-    min_update_tiers = select_previously_trusted_cells(parent) + np.uint8(Tier.PROVISIONAL)
+    min_update_tiers = _select_cells_that_had_quorum(parent) + np.uint8(Tier.PROVISIONAL)
     is_first_release = tiers >= min_update_tiers + (parent != 0)
     return (tiers >= min_update_tiers) & ~is_first_release, is_first_release
+
+
+def select_least_released_cells(state: State, image_count: int) -> State:
+    """Return [block, finding]: a cell of each block of `image_count` images of `state`.
+
+    It has a first release at every tier at which any cell of its block and finding has one.
+    """
+    blocks = np.split(state, range(image_count, len(state), image_count))
+    return np.array(list(map(_select_least_released_row, blocks)))
+
+
+def _select_least_released_row(state: State) -> State:
+    if (had_quorum := _select_cells_that_had_quorum(state)).all():
+        return np.asarray(state[0])
+    rows = (had_quorum.view(np.uint8) + (state != 0)).argmin(axis=0)
+    return np.asarray(state[rows, np.arange(len(rows))])
 
 
 def update_state(
@@ -92,44 +121,38 @@ def update_state(
     tiers: Codes,
     is_exact: Mask,
     strides: Integers | int = MAX_STRIDE,
+    is_verified: Mask | bool = True,
+    evidence: Integers | int = 0,
+    run_lengths: Integers | int = 0,
+    is_corrected: Mask | bool = False,
 ) -> State:
-    """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband."""
-    codes = (parent >> _CODE_SHIFT).astype(np.int32)
+    """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband.
+
+    A cell with a quorum is provisional unless it `is_verified`.
+    """
+    codes = _get_codes(parent)
     offsets = centers - (codes << CENTER_BITS)
     deadbands, units = (_DEADBAND * strides + 2) // MAX_STRIDE, strides << CENTER_BITS
     is_changed = (offsets < -deadbands) | (offsets >= deadbands)
     codes += (is_changed * ((offsets + units // 2) // units * strides)).astype(np.int32, copy=False)
     codes = np.where(is_exact, round_centers(centers), codes.clip(0, MAX_CODE))
-    flags = parent & _TRUSTED_BEFORE_FLAG | tiers
-    flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)
+    has_quorum = tiers == Tier.TRUSTED.value
+    is_trusted = has_quorum & is_verified
+    was_trusted = select_previously_trusted_cells(parent) | is_trusted
+    is_unverified = (has_quorum | _select_cells_that_had_quorum(parent)) & ~was_trusted
+    flags = was_trusted * np.int32(_TRUSTED_BEFORE_FLAG) | tiers - (has_quorum & ~is_trusted)
+    flags |= is_unverified * (evidence + 1 << _EVIDENCE_SHIFT)
+    flags |= (run_lengths & 0xF) << _RUN_LENGTH_SHIFT | is_corrected * np.int32(_CORRECTED_FLAG)
     state: State = _pack_fields(codes, centers, flags) * (
         (tiers != Tier.WITHHELD.value) | (parent != 0)
     )
     return state
 
 
-def mark_saturated_cells(state: State, is_saturated: Mask, converged_counts: Integers) -> State:
-    """Lower only this version's tier. A cell keeps its center, so it repeats no first release."""
-    codes, remainders = np.divmod(get_centers(state) + _HALF_CODE, 1 << CENTER_BITS)
-    fields = codes << _CODE_SHIFT | remainders // 2 << _OFFSET_SHIFT | state & _TRUSTED_BEFORE_FLAG
-    fields |= converged_counts << _CONVERGED_COUNT_SHIFT
-    return np.where(is_saturated, fields.astype(np.uint16), state)
-
-
-def get_converged_counts(state: State) -> Integers:
-    """The result is meaningless where the cell is not saturated."""
-    return (state >> _CONVERGED_COUNT_SHIFT & MAX_CONVERGED_COUNT).astype(np.int32)
-
-
-def select_saturated_cells(state: State) -> Mask:
-    is_saturated: Mask = (state & _TIER_MASK == Tier.SATURATED.value) & (state != 0)
-    return is_saturated
-
-
 def has_later_first_release(earlier: State, later: State) -> bool:
     """Return whether a return to `earlier` would let some cell repeat a first release."""
-    is_newly_trusted = later & ~earlier & _TRUSTED_BEFORE_FLAG
-    return bool(is_newly_trusted.any() or later[earlier == 0].any())
+    has_new_quorum = _select_cells_that_had_quorum(later) & ~_select_cells_that_had_quorum(earlier)
+    return bool(has_new_quorum.any() or later[earlier == 0].any())
 
 
 def estimate_state(trusted_codes: Codes, all_codes: Codes) -> State:
@@ -142,7 +165,7 @@ def estimate_state(trusted_codes: Codes, all_codes: Codes) -> State:
     return state
 
 
-def convert_version_2_state(state: State) -> State:
+def convert_version_2_state(state: NDArray[np.uint16]) -> State:
     """Return the equivalent of a state of the rule's version 2, which had only trusted labels.
 
     That state has its average in bits 4..15, in sixteenths of a code, and bit 3 set if published.
@@ -154,6 +177,28 @@ def convert_version_2_state(state: State) -> State:
     return converted
 
 
+def convert_16_bit_state(state: NDArray[np.integer]) -> State:
+    """Return the equivalent of a state of the rule's versions 3 to 5.
+
+    Version 5 has tier 0 where capped votes left the center wrong, with the rounded center in bits
+    8..15. Such a cell stays withheld. If it was ever trusted, it becomes unverified, so it repeats
+    no first release. Any other has its restart left, and must move without a quorum.
+    """
+    cells = state.astype(STATE_DTYPE)
+    converted = cells & 0xFF00 | _DEADBAND << _OFFSET_SHIFT | Tier.WITHHELD.value
+    converted[select_previously_trusted_cells(cells)] |= 1 << _EVIDENCE_SHIFT
+    return np.where((cells & _TIER_MASK == 0) & (cells != 0), converted, cells)
+
+
+def _get_codes(state: State) -> Integers:
+    return (state >> _CODE_SHIFT & 0xFF).view(np.int32)
+
+
+def _select_cells_that_had_quorum(state: State) -> Mask:
+    had_quorum: Mask = state & (_TRUSTED_BEFORE_FLAG | _UNVERIFIED_MASK) != 0
+    return had_quorum
+
+
 def _pack_fields(codes: Integers, centers: Integers, flags: NDArray[np.integer]) -> State:
     offsets = centers - (codes << CENTER_BITS) + _DEADBAND
-    return np.asarray(codes << _CODE_SHIFT | offsets << _OFFSET_SHIFT | flags, np.uint16)
+    return np.asarray(codes << _CODE_SHIFT | offsets << _OFFSET_SHIFT | flags, STATE_DTYPE)

@@ -51,11 +51,11 @@ class Category(IntEnum):
     CONSTANT = 3
     UNCORRELATED = 4
     CORRELATED_GROUP = 5
-    """In a family, and with less than half of the weight that it would have alone."""
+    """In a correlated group, and with less than half of the weight that it would have alone."""
     WEAK = 6
     """Only in rounds that version 2 of the rule published."""
     DISPUTED = 8
-    """The finding has too few voters to be trusted, and they contradict each other."""
+    """The finding's voters contradict each other, and no side has a safe majority."""
 
 
 COUNTED_CATEGORIES = (Category.ELIGIBLE, Category.CORRELATED_GROUP, Category.WEAK)
@@ -64,10 +64,10 @@ _STORED_EXCLUDED_CATEGORY = 7
 
 
 class Group(IntEnum):
-    """Why a site's pull is limited jointly with other sites'. It is no verdict on the site."""
+    """Why a site's influence is limited jointly with other sites'. It is no verdict on the site."""
 
     NONE = 0
-    FAMILY = 1
+    CORRELATED = 1
     """The sites share an error on the sample."""
     CONCENTRATED = 2
     """The collusion scan found that the sites move together on few images."""
@@ -79,11 +79,15 @@ class FindingParameters(msgspec.Struct, frozen=True):
     precision: int = 1
     """The factor by which this round's updates have less noise."""
     outlier_step: int = 0
-    """The step of a cell whose pull neither the noise nor faulty sites can explain."""
+    """The step of a cell whose residual sum neither the noise nor faulty sites can explain."""
     stride: int = MAX_STRIDE
     """A published code moves by a multiple of this."""
     support_width: int = 0
     """The width that the votes' deviation alone gives the window. Format 2 has 0 for `window`'s."""
+    has_level_correction: bool = False
+    """Whether the alignment includes one."""
+    has_image_type_bias: bool = False
+    """See `level_conflicts`. It changes no label, and only informs the operator."""
 
 
 class FindingVoters(NamedTuple):
@@ -128,20 +132,22 @@ class SiteStatistics:
         return np.asarray(self.sites["is_flat"].sum(axis=0), np.int32)
 
     @cached_property
-    def is_in_limited_family(self) -> Mask:
-        """A majority has no limit, so families that would complete one are left out."""
+    def is_in_limited_correlated_group(self) -> Mask:
+        """A majority has no limit, so correlated groups that would complete one are left out."""
         groups = self.sites["group"] * (self.weights > 0)
         is_minority = 2 * np.count_nonzero(groups, axis=0) < np.count_nonzero(self.weights, axis=0)
-        return np.asarray((groups == Group.FAMILY) & is_minority)
+        return np.asarray((groups == Group.CORRELATED) & is_minority)
 
     @cached_property
     def voters(self) -> list[FindingVoters]:
         is_concentrated = self.sites["group"] == Group.CONCENTRATED
-        return self._select_voters(self.weights, is_concentrated | self.is_in_limited_family)
+        return self._select_voters(
+            self.weights, is_concentrated | self.is_in_limited_correlated_group
+        )
 
     @cached_property
     def prior_voters(self) -> list[FindingVoters]:
-        """A limit on honest families could turn a bisection toward the faulty votes."""
+        """A limit on honest correlated groups could turn a bisection toward the faulty votes."""
         return self._select_voters(self.sites["prior"], self.sites["group"] == Group.CONCENTRATED)
 
     @cached_property
@@ -163,6 +169,20 @@ class SiteStatistics:
         tables = build_site_tables(levels, self.sites)
         # The kernel reads one finding's tables at a time.
         return np.ascontiguousarray(tables.swapaxes(0, 1)).swapaxes(0, 1)
+
+    def select_findings(self, indices: range) -> "SiteStatistics":
+        """The result is cached, so that all shards share its voters."""
+        if len(indices) == self.sites.shape[1]:
+            return self
+        if indices not in self._selections:
+            columns = slice(indices.start, indices.stop)
+            sites = np.ascontiguousarray(self.sites[:, columns])
+            self._selections[indices] = SiteStatistics(sites, self.findings[columns])
+        return self._selections[indices]
+
+    @cached_property
+    def _selections(self) -> dict[range, "SiteStatistics"]:
+        return {}
 
     def get_categories(self) -> list[list[str]]:
         """Return the lower-case category names, [site][finding]."""

@@ -8,15 +8,15 @@ nearly the vote count if the votes agree. One vote changes it by at most 1.
 The radius follows only the votes' deviation. The window also grows with the distance between the
 centers and the votes, which is what the test must detect.
 
-A test replaces another pass over the cell, so it adds no privacy loss.
+One test is too noisy for a cell with few votes, so its *evidence* accumulates over tests of one
+center. A test replaces another pass over the cell, so it adds no privacy loss.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
-from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Mask
-from petrel.aggregation.state import State, round_centers, select_previously_trusted_cells
+from petrel.aggregation.state import round_centers
 from petrel.aggregation.statistics import FindingParameters
 from petrel.aggregation.windows import get_bounds
 from petrel.protocol.codes import Codes
@@ -26,10 +26,12 @@ RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
 MAX_RADIUS = 49
 """In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
-FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
-"""The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
-RETEST_THRESHOLD = SIGMA * 19 // 4
-"""Noise alone reaches this once in 1,000,000 tests: under 0.5% in a year of hourly rounds."""
+FIRST_TEST_COUNTS = 4, 1
+"""In a first release of a cell without a label, and in a restart. The first cell has a quorum, and
+so never restarts: three of its tests use passes that the ledger has reserved for a restart."""
+EVIDENCE_UNIT, EVIDENCE_DRIFT, PASSING_EVIDENCE = SIGMA // 2, 3, 7
+"""A test adds its noisy surplus of support over the fault budget, minus the drift. Noise alone
+passes about once in 1,000,000 tests: under 1% in a year of hourly rounds."""
 MOVING_RETEST_RADIUS = 18
 """In codes. A retested center may be approaching the votes from a value that faulty sites chose,
 and is then trusted as soon as it is within the radius."""
@@ -38,16 +40,14 @@ RETEST_MARGIN, WIDE_RETEST_DEFICIT = 10, 18
 or RADIUS_WIDTHS minus the second if that is more. On a small roster, nearly every vote must be
 within it, however widely the honest votes scatter."""
 RETEST_PERIOD = 2
-"""In rounds. The other rounds update the center, so that it can reach the honest votes."""
+"""In rounds. The other rounds update the center, so that it can reach the honest votes. A cell with
+evidence is tested in every round instead, so that all of its evidence is about one center."""
 
 
-def select_unverified_cells(
-    inputs: RoundInputs, parent: State, vote_counts: Integers, quorums: Integers
-) -> Mask:
-    """Return the cells [finding, image] that have a quorum, but are provisional until they pass."""
-    has_quorum = vote_counts >= quorums
-    lacks_margin = vote_counts < inputs.safe_vote_counts[:, None]
-    return has_quorum & lacks_margin & ~select_previously_trusted_cells(parent)
+def add_evidence(evidence: Integers, released: NDArray[np.int64]) -> Integers:
+    """Return the CUSUM statistic after a test that has `released` these noisy surpluses."""
+    sums = evidence + (released // EVIDENCE_UNIT - EVIDENCE_DRIFT) * (evidence < PASSING_EVIDENCE)
+    return np.asarray(sums.clip(0, PASSING_EVIDENCE), np.int32)
 
 
 def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
@@ -59,6 +59,11 @@ def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
         radius = max(width + RETEST_MARGIN, RADIUS_WIDTHS * width - WIDE_RETEST_DEFICIT)
         max_radius = min(max(radius, MOVING_RETEST_RADIUS), MAX_RADIUS)
     return min(RADIUS_WIDTHS * width, max_radius)
+
+
+def get_unlimited_radius(finding: FindingParameters) -> int:
+    """Return the radius in codes within which the sites without a limit must support a center."""
+    return finding.window.width * 2 // 3
 
 
 def count_support(

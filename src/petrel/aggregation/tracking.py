@@ -21,11 +21,12 @@ from petrel.aggregation.calibration import (
     estimate_deviation,
     interpolate_by_convergence,
 )
+from petrel.aggregation.cell_windows import Radii
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.inputs import RoundInputs, select_covered_images
-from petrel.aggregation.levels import Floats, Mask, build_raw_tables
+from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.noise import get_sensitivities
-from petrel.aggregation.release import MAX_STEP, Tile
+from petrel.aggregation.release import MAX_STEP
 from petrel.aggregation.site_tables import build_site_tables
 from petrel.aggregation.state import CENTER_BITS, CENTERS_PER_LOGIT, MAX_STRIDE, State, get_centers
 from petrel.aggregation.statistics import (
@@ -34,6 +35,7 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     SiteStatistics,
 )
+from petrel.aggregation.tile import Tile
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
@@ -99,6 +101,7 @@ class CalibratedSample:
     """The typical distance of a vote from its center, in codes."""
     scatter: float
     """The deviation of the votes without their rounding error."""
+    has_level_correction: bool = False
 
     @classmethod
     def from_votes(
@@ -120,8 +123,7 @@ class CalibratedSample:
         sites["upper_bias_radius"][:, 0] = calibration.upper_bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
-        raw = replace(sampled, tables=build_raw_tables(levels))
-        deviation = estimate_deviation(sampled, raw, calibration)
+        deviation = estimate_deviation(sampled, calibration)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
         counts = sampled.compute_sums(centers, window).vote_counts
@@ -185,7 +187,15 @@ class CalibratedSample:
         )
         stride = min(ceil(STRIDE_PER_NOISE * min(gain, 1) * noise * precision + move), MAX_STRIDE)
         support_width = choose_window(self.inputs, len(voters.rows), self.deviation).width
-        return FindingParameters(self.window, step, precision, outlier_step, stride, support_width)
+        return FindingParameters(
+            self.window,
+            step,
+            precision,
+            outlier_step,
+            stride,
+            support_width,
+            self.has_level_correction,
+        )
 
     def _guard_centers(self) -> Integers:
         """Return the centers [1, image], replacing those that a guard holds over a width away.
@@ -195,8 +205,10 @@ class CalibratedSample:
         medians = np.full((1, len(self.centers)), windows.START_CENTER, np.int32)
         voters = self.tile.statistics.prior_voters
         for stride in windows.BISECTION_STRIDES:
-            pulls = self.tile.compute_pulls(medians, [windows.SIGN_WINDOW], voters)
-            medians = windows.bisect_centers(medians, pulls.sums, stride)
+            residuals = self.tile.sum_residuals(
+                medians, Radii.from_windows([windows.SIGN_WINDOW]), voters
+            )
+            medians = windows.bisect_centers(medians, residuals.sums, stride)
         is_distant = np.abs(medians - self.centers) > self.window.width << CENTER_BITS
         return np.where(is_distant, medians, self.centers)
 
@@ -204,10 +216,12 @@ class CalibratedSample:
         """Move the centers to rest under the weights and the limits, and then align them."""
         centers, tile = self._guard_centers(), self.tile
         for step in windows.REFINEMENT_STEPS[:3]:
-            pulls = tile.compute_pulls(centers, [self.window], tile.statistics.voters)
-            shifts = np.rint((pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1))
+            residuals = tile.sum_residuals(
+                centers, Radii.from_windows([self.window]), tile.statistics.voters
+            )
+            shifts = np.rint((residuals.sums << CENTER_BITS) / residuals.total_weights.clip(min=1))
             centers = windows.move_centers(centers, shifts.astype(np.int32), step)
-        gain, offset = aligner.fit_map(centers[0], self.is_covered)
+        gain, offset, has_level_correction = aligner.fit_map(centers[0], self.is_covered)
         sites = self.sites.copy()
         sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
         shifts = (gain - 1) * sites["pivot_code"] + offset
@@ -217,4 +231,10 @@ class CalibratedSample:
         max_move = round(MAX_COMMON_SHIFT_LOGITS * CENTERS_PER_LOGIT)
         aligned = aligned.clip(centers[0] - max_move, centers[0] + max_move)
         aligned = aligned.clip(0, MAX_CODE << CENTER_BITS)
-        return replace(self, sites=sites, centers=aligned, deviation=gain * self.deviation)
+        return replace(
+            self,
+            sites=sites,
+            centers=aligned,
+            deviation=gain * self.deviation,
+            has_level_correction=has_level_correction,
+        )

@@ -57,8 +57,10 @@ def move_centers(centers: Integers, shifts: Integers, steps: Integers | int) -> 
     return moved.clip(0, MAX_CODE << CENTER_BITS, out=moved)
 
 
-def bisect_centers(centers: Integers, pulls: NDArray[np.integer], stride: int) -> Integers:
-    moved = centers + np.where(pulls < 0, -stride, stride).astype(np.int32) * (1 << CENTER_BITS)
+def bisect_centers(centers: Integers, residual_sums: NDArray[np.integer], stride: int) -> Integers:
+    moved = centers + np.where(residual_sums < 0, -stride, stride).astype(np.int32) * (
+        1 << CENTER_BITS
+    )
     return np.asarray(moved.clip(0, MAX_CODE << CENTER_BITS))
 
 
@@ -75,15 +77,15 @@ class SampledVotes:
         """[image], as centers."""
         centers = np.full(self.votes.shape[1], START_CENTER, np.int32)
         for stride in BISECTION_STRIDES:
-            pulls = self._compute_mean_pulls(centers, SIGN_WINDOW)
-            centers = bisect_centers(centers, np.sign(pulls).astype(np.int32), stride)
+            residual_sums = self._compute_mean_residuals(centers, SIGN_WINDOW)
+            centers = bisect_centers(centers, np.sign(residual_sums).astype(np.int32), stride)
         return centers
 
     def locate_centers(self, window: Window) -> Integers:
         """Return the resting points [image]."""
         centers = self.medians
         for step in REFINEMENT_STEPS:
-            shifts = np.rint(self._compute_mean_pulls(centers, window) * (1 << CENTER_BITS))
+            shifts = np.rint(self._compute_mean_residuals(centers, window) * (1 << CENTER_BITS))
             centers = move_centers(centers, shifts.astype(np.int32), step)
         return centers
 
@@ -91,8 +93,8 @@ class SampledVotes:
         bounds = get_bounds(round_centers(centers), *window)
         return ClippedSums(*compute_clipped_sums(self.votes, self.tables, self.voters, *bounds))
 
-    def _compute_mean_pulls(self, centers: Integers, window: Window) -> NDArray[np.float64]:
+    def _compute_mean_residuals(self, centers: Integers, window: Window) -> NDArray[np.float64]:
         sums = self.compute_sums(centers, window)
         lower_radii = np.minimum(round_centers(centers), window.lower_radius)
-        pulls = sums.weighted_sums - lower_radii * sums.total_weights
-        return np.asarray(pulls / np.maximum(sums.total_weights, 1))
+        residual_sums = sums.weighted_sums - lower_radii * sums.total_weights
+        return np.asarray(residual_sums / np.maximum(sums.total_weights, 1))

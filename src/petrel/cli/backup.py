@@ -15,17 +15,37 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.options import json_option, print_json
-from petrel.client.backup_directory import BackupDirectory
+from petrel.cli.paths import LocalPath
 from petrel.client.operator import OperatorClient
+from petrel.client.operator.backup_directory import BackupDirectory
+from petrel.client.operator.backup_storage import BackupStorage, DirectoryStorage
 from petrel.metadata import records
-from petrel.metadata.administration import get_operators
-from petrel.protocol.backups import BackupIndex
-from petrel.protocol.privacy_events import SPENDING_SETTINGS
+from petrel.metadata.access.administration import get_operators
+from petrel.protocol.recovery.backups import BackupIndex, join_file_name
+from petrel.protocol.recovery.privacy_events import SPENDING_SETTINGS
+from petrel.protocol.tasks import DEFAULT_TASK
+from petrel.provisioning.backup_bucket import BucketStorage
 from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.provisioning.restore import Restore, prepare_restore
+from petrel.storage.buckets import URL_SCHEME, BucketError
 
-EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+EXISTING_DIRECTORY = LocalPath(exists=True, file_okay=False)
 MAX_LISTED_LOSS_COUNT = 50
+
+
+class BackupLocation(LocalPath):
+    """A directory or `s3://BUCKET/PREFIX`. It returns a `BackupStorage`."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if not str(value).startswith(URL_SCHEME):
+            return DirectoryStorage(super().convert(value, param, ctx))
+        try:
+            return BucketStorage(value)
+        except BucketError as error:
+            self.fail(str(error), param, ctx)
+
+
+EXISTING_BACKUP = BackupLocation(exists=True, file_okay=False)
 
 
 @click.group()
@@ -34,14 +54,18 @@ def backup() -> None:
 
 
 @backup.command("create")
-@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("storage", metavar="BACKUP", type=BackupLocation(file_okay=False))
 @click.option("--repair", is_flag=True, help="Hash every file, not only a share of them.")
 @pass_operator_client
-def create_backup(client: OperatorClient, directory: Path, repair: bool) -> Output:
-    """Create a backup in DIRECTORY, or extend and repair it. A read-only token suffices."""
-    update = BackupDirectory(directory).update_backup(
-        client.transport, repair, ProgressPrinter("Copied", "files")
-    )
+def create_backup(client: OperatorClient, storage: BackupStorage, repair: bool) -> Output:
+    """Create, or extend and repair, a backup. A read-only token suffices.
+
+    BACKUP is a directory, or s3://BUCKET/PREFIX with the usual AWS_* variables.
+    """
+    with client.connect_to_task(DEFAULT_TASK) as cluster_client:  # A backup has every task.
+        update = BackupDirectory(storage).update_backup(
+            cluster_client.transport, repair, ProgressPrinter("Copied", "files")
+        )
     byte_count, repaired_names = update.copied_byte_count, update.repaired_names
     document, text = _describe_index(update.index)
     document |= {"copied_bytes": byte_count, "repaired_files": repaired_names}
@@ -57,11 +81,11 @@ def create_backup(client: OperatorClient, directory: Path, repair: bool) -> Outp
 
 
 @backup.command("verify")
-@click.argument("directory", type=EXISTING_DIRECTORY)
+@click.argument("storage", metavar="BACKUP", type=EXISTING_BACKUP)
 @json_option
-def verify_backup(directory: Path, as_json: bool) -> None:
+def verify_backup(storage: BackupStorage, as_json: bool) -> None:
     """Check every byte of a backup. It needs no cluster and no key."""
-    index = BackupDirectory(directory).verify_files(ProgressPrinter("Checked", "files"))
+    index = BackupDirectory(storage).verify_files(ProgressPrinter("Checked", "files"))
     document, text = _describe_index(index)
     if as_json:
         print_json(document)
@@ -70,7 +94,7 @@ def verify_backup(directory: Path, as_json: bool) -> None:
 
 
 @backup.command("restore")
-@click.argument("backup_path", metavar="BACKUP", type=EXISTING_DIRECTORY)
+@click.argument("storage", metavar="BACKUP", type=EXISTING_BACKUP)
 @click.argument("directory", type=EXISTING_DIRECTORY)
 @click.option(
     "--max-lost-rounds",
@@ -89,7 +113,7 @@ def verify_backup(directory: Path, as_json: bool) -> None:
 @yes_option
 @json_option
 def restore_backup(
-    backup_path: Path,
+    storage: BackupStorage,
     directory: Path,
     lost_round_count: int | None,
     lost_settings: tuple[tuple[str, float], ...],
@@ -99,7 +123,7 @@ def restore_backup(
     click.get_current_context().with_resource(lock_cluster_directory(directory))
     now, on_progress = datetime.now(UTC), ProgressPrinter("Checked", "files")
     restore = prepare_restore(
-        backup_path, directory, lost_round_count, dict(lost_settings), now, on_progress
+        storage, directory, lost_round_count, dict(lost_settings), now, on_progress
     )
     document, text = _describe_restore(restore)
     if not as_json:
@@ -131,35 +155,47 @@ def _describe_index(index: BackupIndex) -> tuple[dict[str, Any], str]:
 
 def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
     lost, created_at = restore.plan.lost, restore.plan.backup_created_at
-    aggregation = restore.bound.aggregation
-    holders = get_operators(restore.snapshot).items()
+    default = restore.tasks[DEFAULT_TASK]
+    lost_files = {
+        join_file_name(task, name): loss
+        for task, each in restore.tasks.items()
+        for name, loss in each.salvage.losses.items()
+    }
+    aggregation = default.bound.aggregation
+    holders = get_operators(default.snapshot).items()
     operators = sorted(
         each.name for digest, each in holders if digest not in restore.deleted_tokens
     )
-    tokens = restore.snapshot.get_all(records.TOKENS)
+    tokens = default.snapshot.get_all(records.TOKENS)
     invalid_names = sorted(tokens[digest].name for digest in restore.deleted_tokens)
-    sites = restore.snapshot.get_all(records.SITES)
     valid_digests = tokens.keys() - restore.deleted_tokens
-    site_names = sorted(name for name, site in sites.items() if site.token_sha256 in valid_digests)
+    site_names = sorted(tokens[d].name for d in valid_digests if tokens[d].role == "site")
     document = {
         "backup_created_at": created_at,
         "next_round": lost.last_round + 1,
         "next_version": lost.last_version + 1,
         "nodes": restore.node_indices,
         "lost_history": lost,
-        "lost_files": restore.salvage.losses,
+        "task_lost_histories": restore.plan.task_losses,
+        "lost_files": lost_files,
         "valid_operator_tokens": operators,
         "valid_site_tokens": site_names,
         "invalid_tokens": invalid_names,
     }
-    return document, _describe_losses(restore.salvage.losses) + (
+    task_lines = "".join(
+        f"The task {name} continues with round {each.last_round + 1} and version "
+        f"{each.last_version + 1}, and its privacy loss grows by {each.rho:,.1f}. Resume it with "
+        f"--task {name}.\n"
+        for name, each in restore.plan.task_losses.items()
+    )
+    return document, _describe_losses(lost_files) + (
         f"The first start needs all of the nodes {', '.join(map(str, restore.node_indices))}.\n"
         f"The cluster continues with round {lost.last_round + 1} and version "
-        f"{lost.last_version + 1}. Up to {restore.lost_round_count:,} lost rounds add "
+        f"{lost.last_version + 1}. Up to {default.lost_round_count:,} lost rounds add "
         f"{lost.rho:,.1f} to the privacy loss (rho), with noise_sigma_logits "
         f"{aggregation.noise_sigma_logits:g} and clip_radius_logits "
         f"{aggregation.clip_radius_logits:g}.\n"
-        f"Whatever was done after {format_time(created_at)} is undone:\n"
+        f"{task_lines}Whatever was done after {format_time(created_at)} is undone:\n"
         f"  - The tokens of that time work again: those of {len(site_names):,} sites, and of "
         f"{', '.join(operators) or 'no operator, so run `petrel operator recover`'}.\n"
         f"    The cluster directory keeps these invalid: {', '.join(invalid_names) or 'none'}.\n"

@@ -13,13 +13,15 @@ from typing import Any
 import click
 
 from petrel.cli.column_options import pass_column_options
-from petrel.cli.options import ca_file_option, credentials_option, json_option
-from petrel.client.site import DEFAULT_RETRY_SECONDS, Client
+from petrel.cli.options import ca_file_option, credentials_option, json_option, task_option
+from petrel.cli.paths import LocalPath
+from petrel.client.site import DEFAULT_RETRY_SECONDS, PROXY_SET_VARIABLE, Client
 from petrel.client.state import STATE_DIRECTORY_VARIABLE
 from petrel.tables.options import ColumnOptions
 
 Command = Callable[..., None]
 
+BAR_WIDTH = 20
 LOG_INTERVAL_SECONDS = 5
 TERMINAL_INTERVAL_SECONDS = 0.2
 
@@ -41,10 +43,11 @@ def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Comma
 
     def decorate(command: Command) -> Command:
         @credentials_option
+        @task_option
         @ca_file_option
         @click.option(
             "--state-directory",
-            type=click.Path(file_okay=False, path_type=Path),
+            type=LocalPath(file_okay=False),
             envvar=STATE_DIRECTORY_VARIABLE,
             show_envvar=True,
             help="Holds pending uploads and the cached teacher. Default: ~/.local/state/petrel.",
@@ -56,13 +59,23 @@ def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Comma
             show_default=True,
             help="Give up after this long without progress on any endpoint.",
         )
+        @click.option(
+            "--proxy-set-id",
+            metavar="ID",
+            envvar=PROXY_SET_VARIABLE,
+            show_envvar=True,
+            help="The proxy set that the site uses. Files without image IDs need it once the "
+            "cluster has had several sets, a restore or a fork.",
+        )
         @json_option
         @functools.wraps(command)
         def run(
             credentials_path: Path,
+            task: str,
             ca_file: Path | None,
             state_directory: Path | None,
             retry_seconds: float,
+            proxy_set_id: str | None,
             **arguments: Any,
         ) -> None:
             with Client.from_credentials(
@@ -70,6 +83,8 @@ def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Comma
                 state_directory=state_directory,
                 ca_file=ca_file,
                 retry_seconds=retry_seconds,
+                proxy_set_id=proxy_set_id,
+                task=task,
             ) as client:
                 command(client=client, **arguments)
 
@@ -129,5 +144,6 @@ class ProgressPrinter:
             f"{self._verb} {count:,} of {total_count:,} {self._unit} "
             f"({count / max(1, total_count):.0%})"
         )
-        prefix = "\r" if self._is_terminal else ""
+        bar = "#" * (BAR_WIDTH * count // max(1, total_count))
+        prefix = f"\r[{bar:-<{BAR_WIDTH}}] " if self._is_terminal else ""
         print_or_discard(prefix + line, err=True, nl=is_complete or not self._is_terminal)

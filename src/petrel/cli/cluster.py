@@ -1,4 +1,4 @@
-"""`petrel cluster`: commands that work on a cluster directory."""
+"""`petrel cluster`, and its commands that work on a cluster directory."""
 
 import signal
 import sys
@@ -8,23 +8,20 @@ from pathlib import Path
 
 import click
 
-from petrel.aggregation.network_size import (
-    MIN_CONTRIBUTORS,
-    choose_network_settings,
-    compute_default_min_uploads,
-)
 from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
-from petrel.cli.assignments import parse_assignments
-from petrel.cli.column_options import finding_names_option, pass_column_options
+from petrel.cli.cluster_restart import restart_cluster
 from petrel.cli.operator_support import format_time
 from petrel.cli.options import json_option, print_json
+from petrel.cli.paths import LocalPath
 from petrel.cli.privacy import describe_expected_privacy
+from petrel.cli.status import format_regions
+from petrel.cli.task_definition import pass_task_definition
 from petrel.client.operator import OperatorClient
-from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.placement.membership import get_fault_tolerance
-from petrel.protocol.node_messages import MAX_NODE_COUNT
-from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
-from petrel.protocol.settings import Settings, apply_new_values
+from petrel.placement.regions import describe_regions
+from petrel.protocol.operator.nodes import MAX_NODE_COUNT
+from petrel.protocol.settings import Settings
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.provisioning import (
     certificate_files,
     cluster_directory,
@@ -36,19 +33,18 @@ from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
 from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
 from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
-from petrel.tables.options import ColumnOptions
 
-DEFAULT_IMAGE_COUNT = 10_000
-DEFAULT_FINDING_COUNT = 20
-
-DIRECTORY = click.Path(file_okay=False, path_type=Path)
-EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+DIRECTORY = LocalPath(file_okay=False)
+EXISTING_FILE = LocalPath(exists=True, dir_okay=False)
 PORT = click.IntRange(1, node_addresses.MAX_PORT)
 
 
 @click.group()
 def cluster() -> None:
-    """Create a cluster's files, or run a cluster on this machine."""
+    """Create a cluster's files, run it on this machine, or restart it."""
+
+
+cluster.add_command(restart_cluster)
 
 
 @cluster.command("init")
@@ -71,39 +67,11 @@ def cluster() -> None:
 @click.option(
     "--endpoints", metavar="URL1,URL2,...", help="The URL by which sites reach each node."
 )
+@click.option("--regions", metavar="R1,R2,...", help="The region of each node.")
 @click.option(
     "--bind-host", type=ip_address, metavar="IP", help="The address on which the nodes listen."
 )
-@click.option(
-    "--images",
-    "image_count",
-    type=click.IntRange(1, MAX_IMAGE_COUNT),
-    help=f"Images of a synthetic proxy set.  [default: {DEFAULT_IMAGE_COUNT}]",
-)
-@click.option(
-    "--findings",
-    "finding_count",
-    type=click.IntRange(1, MAX_FINDING_COUNT),
-    help=f"Findings of a synthetic proxy set.  [default: {DEFAULT_FINDING_COUNT}]",
-)
-@click.option(
-    "--proxy-set",
-    "proxy_set_path",
-    type=EXISTING_FILE,
-    help="A table with the columns image_id,FINDING,... and one row per image.",
-)
-@finding_names_option
-@pass_column_options
-@click.option(
-    "--sites",
-    "site_count",
-    type=click.IntRange(MIN_CONTRIBUTORS, MAX_SITE_COUNT),
-    help="Expected number of sites. Below 100, this lowers the noise and the minimum of "
-    "contributors. Prints the resulting privacy.",
-)
-@click.option(
-    "--set", "assignments", metavar="KEY=VALUE", multiple=True, help="Override a setting."
-)
+@pass_task_definition
 @click.option("--etcd-binary", metavar="PATH", help="The etcd executable on the nodes' machines.")
 @click.option(
     "--ca-certificate",
@@ -118,44 +86,22 @@ def initialize_cluster(
     base_port: int,
     public_port: int | None,
     endpoints: str | None,
+    regions: str | None,
     bind_host: IPv4Address | IPv6Address | None,
-    image_count: int | None,
-    finding_count: int | None,
+    proxy_set: proxy_sets.ProxySetSource,
     proxy_set_path: Path | None,
-    finding_names: tuple[str, ...],
-    column_options: ColumnOptions,
+    settings: Settings,
     site_count: int | None,
-    assignments: tuple[str, ...],
     etcd_binary: str | None,
     ca_certificate_path: Path | None,
 ) -> None:
     """Create the authorities, the secrets, admin.toml and a directory for each node."""
     if (node_count is None) == (hosts is None):
         raise click.UsageError("expected exactly one of --nodes and --hosts")
-    if proxy_set_path and (image_count or finding_count):
-        raise click.UsageError("--proxy-set cannot be combined with --images or --findings")
-    if not proxy_set_path and (finding_names or column_options != ColumnOptions()):
-        raise click.UsageError("--finding and the column options need --proxy-set")
     host_names = [node_addresses.LOOPBACK_HOST] * node_count if node_count else _split_list(hosts)
     addresses = node_addresses.plan_addresses(
-        host_names, base_port, public_port, _split_list(endpoints)
+        host_names, base_port, public_port, _split_list(endpoints), _split_list(regions)
     )
-    chosen = choose_network_settings(site_count) if site_count else {}
-    overrides = {f"aggregation.{name}": value for name, value in chosen.items()}
-    settings = apply_new_values(Settings(), overrides | parse_assignments(assignments))
-    if site_count:
-        quorum = compute_default_min_uploads(site_count, settings.aggregation)
-        if (min_uploads := settings.round.min_uploads or quorum) > site_count:
-            raise click.UsageError(
-                f"--sites is {site_count}, but with these settings no round closes with fewer "
-                f"than {min_uploads} uploads"
-            )
-    if proxy_set_path:
-        proxy_set = proxy_sets.read_proxy_set(proxy_set_path, column_options, finding_names)
-    else:
-        proxy_set = proxy_sets.create_synthetic_proxy_set(
-            image_count or DEFAULT_IMAGE_COUNT, finding_count or DEFAULT_FINDING_COUNT
-        )
     cluster_directory.create_cluster_directory(
         directory,
         addresses,
@@ -179,7 +125,11 @@ def initialize_cluster(
     if proxy_set_path:
         click.echo(f"First image ID: {proxy_set.first_image_id}")
         click.echo(f"Findings, which cannot be removed later: {', '.join(proxy_set.findings)}")
-    click.echo(f"Nodes: {len(addresses)}, of which {get_fault_tolerance(len(addresses))} may fail")
+    fault_tolerance = get_fault_tolerance(len(addresses))
+    click.echo(f"Nodes: {len(addresses)}, of which {fault_tolerance} may fail")
+    if regions:
+        node_regions = {index: address.region for index, address in enumerate(addresses)}
+        click.echo(format_regions(describe_regions(node_regions, (), fault_tolerance)))
     for node_index, address in enumerate(addresses):
         click.echo(f"{cluster_directory.get_node_path(directory, node_index)}: {address.endpoint}")
     click.echo(f"Operator credentials: {directory / cluster_directory.ADMIN_CREDENTIALS_FILE}")
@@ -225,7 +175,7 @@ def run_cluster(directory: Path) -> None:
 @click.option(
     "--credentials",
     "credentials_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     envvar="PETREL_CREDENTIALS",
     show_envvar=True,
     help="An operator's credentials.  [default: DIRECTORY/admin.toml]",
@@ -247,7 +197,9 @@ def rotate_keys(
     credentials_path = credentials_path or directory / cluster_directory.ADMIN_CREDENTIALS_FILE
     with (
         lock_cluster_directory(directory),
-        OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client,
+        OperatorClient.from_credentials(
+            credentials_path, cluster_directory=directory, task=DEFAULT_TASK
+        ) as client,
     ):
         generation, generated_at = key_files.rotate_keys(directory, client, should_continue)
     key = generation.signing_key
@@ -280,7 +232,7 @@ def renew_certificates(directory: Path, validity_days: int) -> None:
     for path, expiry in expiries.items():
         outcome = f"valid until {expiry:%Y-%m-%d}" if expiry else "skipped: another CA issued it"
         click.echo(f"{path}: {outcome}")
-    click.echo("Copy the files to their hosts, then restart the nodes one at a time.")
+    click.echo("Copy the files to their hosts. Running nodes load them by themselves.")
 
 
 @cluster.command("replace-peer-authority")
@@ -312,7 +264,7 @@ def install_certificate(directory: Path, node_index: int, certificate: Path, key
         paths = certificate_files.install_certificate(directory, node_index, certificate, key)
     for path in paths:
         click.echo(f"{path}: replaced")
-    click.echo("Copy the files to the node's host, then restart the node.")
+    click.echo("Copy the files to the node's host. A running node loads them by itself.")
 
 
 def _split_list(text: str | None) -> list[str]:

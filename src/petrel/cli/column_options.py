@@ -15,6 +15,11 @@ finding_names_option = click.option(
     metavar="NAME",
     help="A finding of the proxy set. Repeatable.  [default: the table's other columns]",
 )
+irregular_ids_option = click.option(
+    "--allow-irregular-ids",
+    is_flag=True,
+    help="Every row is an image, although a few IDs differ in form from the others.",
+)
 
 
 def pass_column_options(command: Callable[..., Any]) -> Callable[..., Any]:

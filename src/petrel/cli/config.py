@@ -8,7 +8,7 @@ import click
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.operator_support import Output, format_table, pass_operator_client
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import SettingsReport
+from petrel.protocol.operator.settings import SettingsReport
 
 
 @click.group()

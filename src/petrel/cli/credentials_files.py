@@ -14,12 +14,12 @@ from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
 from petrel.files.directories import create_directory
-from petrel.protocol.admin_messages import check_name
 from petrel.protocol.credentials import (
     Credentials,
     CredentialsError,
     read_credentials,
 )
+from petrel.protocol.operator.fields import check_name
 
 CONCURRENT_SYNC_COUNT = 16
 

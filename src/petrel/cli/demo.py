@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from petrel.cli.options import json_option, print_json
+from petrel.cli.paths import LocalPath
 from petrel.simulation.demo import create_demo_population, run_demo
 from petrel.simulation.demo_report import render_report
 
@@ -14,7 +15,7 @@ from petrel.simulation.demo_report import render_report
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, writable=True, path_type=Path),
+    type=LocalPath(dir_okay=False, writable=True),
     default="petrel-demo.html",
     show_default=True,
     help="The HTML report.",

@@ -9,12 +9,12 @@ import numpy as np
 
 from petrel.cli.client_support import ProgressPrinter, Seconds, pass_client
 from petrel.cli.options import print_json
+from petrel.cli.paths import LocalPath, write_output_file
 from petrel.client.errors import ProblemError, TransportError
-from petrel.client.output_file import OutputChangedError, observe_file
 from petrel.client.paths import resolve_output_path
 from petrel.client.site import Client
-from petrel.client.teacher import TABLE_SUFFIXES, Teacher
-from petrel.files.atomic_writes import replace_atomically
+from petrel.client.teachers.output_file import OutputChangedError, observe_file
+from petrel.client.teachers.teacher import TABLE_SUFFIXES, Teacher
 from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.messages import Manifest
 from petrel.tables.files import require_table_support
@@ -24,7 +24,7 @@ from petrel.tables.files import require_table_support
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     required=True,
     help="A .csv or .parquet file, with image IDs; any other name gets the .npy format.",
 )
@@ -37,7 +37,7 @@ from petrel.tables.files import require_table_support
 @click.option(
     "--version",
     type=click.IntRange(1, 2**31),
-    help="Write exactly this version, also an old or retracted one, on its own proxy set.",
+    help="Write exactly this version, also an old or retracted one, by default on its own set.",
 )
 @click.option("--timeout", type=Seconds(), default=3600, show_default=True, help="Of that wait.")
 @click.option(
@@ -48,7 +48,7 @@ from petrel.tables.files import require_table_support
 @click.option(
     "--provisional-mask",
     "mask_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     help="Also write a boolean .npy file [image, finding] that marks the provisional labels.",
 )
 @click.option(
@@ -92,6 +92,8 @@ def download(
                 if is_cached
                 else _obtain_teacher(client, round_number, version, timeout, include_provisional)
             )
+            if output_path.suffix.lower() in TABLE_SUFFIXES:
+                teacher = teacher.confirm_order()  # The mask has the order of the table's rows.
             guard = _write_mask(teacher, mask_path, rename_guard) if mask_path else rename_guard
             teacher.save(output_path, guard)
             break
@@ -123,7 +125,7 @@ def _explain_missing_labels(manifest: Manifest, finding: str) -> str:
     if finding not in manifest.findings:
         return "not in the proxy set of this version"
     if manifest.coverage[manifest.findings.index(finding)]:
-        return "only images outside the site's accepted proxy set have them"
+        return "only images outside the file's proxy set have them"
     if retraction := manifest.find_retraction(manifest.parent_version or 0):
         return (
             f"this version replaces the retracted versions {retraction.first_version} to "
@@ -141,7 +143,8 @@ def _measure_coverage(teacher: Teacher) -> tuple[list[float], float]:
     if teacher.proxy_set.id == manifest.proxy_set:
         return manifest.coverage, sum(manifest.provisional_coverage) / len(manifest.findings)
     trusted_codes = teacher.codes if teacher.trusted_codes is None else teacher.trusted_codes
-    return (trusted_codes != NAN_CODE).mean(axis=0).tolist(), float(teacher.is_provisional.mean())
+    provisional_share = float(np.not_equal(teacher.codes, trusted_codes).mean())
+    return (trusted_codes != NAN_CODE).mean(axis=0).tolist(), provisional_share
 
 
 @contextmanager
@@ -150,11 +153,8 @@ def _write_mask(
 ) -> Iterator[None]:
     """Write it inside the output's guard, so that overlapping jobs leave files of one version."""
     with rename_guard:
-        try:
-            with replace_atomically(resolve_output_path(path)) as file:
-                np.save(file, teacher.is_provisional)
-        except OSError as error:
-            raise click.ClickException(f"cannot write {path}: {error.strerror}") from error
+        with write_output_file(path) as file:
+            np.save(file, teacher.is_provisional)
         yield
 
 

@@ -13,13 +13,14 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.round import format_pause
-from petrel.client.endpoint_list import ROLLBACK_REVIEW_SECONDS
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.endpoint_list import ROLLBACK_REVIEW_SECONDS
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
-from petrel.protocol.cluster_key import KEY_FILE
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.privacy_events import read_privacy_events
+from petrel.protocol.operator.cluster_key import KEY_FILE
+from petrel.protocol.recovery.forks import ForkAssumptions, ForkReport
+from petrel.protocol.recovery.privacy_events import read_privacy_events
+from petrel.protocol.tasks import get_task_directory
 from petrel.provisioning import key_files, recoveries
 from petrel.provisioning.directory_lock import lock_cluster_directory
 
@@ -62,7 +63,7 @@ def acknowledge_fork(
     is_dry_run: bool,
     removed_urls: tuple[str, ...],
 ) -> Output:
-    """Resume publication after the cluster has lost versions or keys.
+    """Resume publication after the cluster has lost versions, receipts or keys.
 
     That happens when data directories are restored from copies. First repeat every revocation and
     token rotation since the copy: the old tokens may work again.
@@ -79,12 +80,13 @@ def acknowledge_fork(
     if cluster_path is not None and not is_dry_run:
         click.get_current_context().with_resource(lock_cluster_directory(cluster_path))
         key_files.present_newest_key(cluster_path, client)
-    witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
+    task_path = get_task_directory(cluster_path, client.task) if cluster_path else None
+    earlier_marks = recoveries.read_recoveries(task_path) if task_path else []
     # A rollback restarts every node, so what was published since is not in the lost history.
     started_at = min(node.started_at for node in client.get_status().nodes if node.started_at)
-    events = read_privacy_events(cluster_path) if cluster_path else []
+    events = read_privacy_events(task_path) if task_path else []
     assumptions = ForkAssumptions(
-        last_lost_version, last_common_version, witnesses, events, started_at
+        last_lost_version, last_common_version, earlier_marks, events, started_at
     )
     if (report := client.assess_fork(assumptions)) is None:
         if (
@@ -94,8 +96,8 @@ def acknowledge_fork(
         ):
             return None, f"The fork was already acknowledged. Recorded that in {cluster_path}."
         return None, (
-            "No site has presented a version that the cluster lacks. If the data directories were "
-            "restored from copies, add --declare."
+            "No site has presented a version or a receipt that the cluster lacks. If the data "
+            "directories were restored from copies, add --declare."
         )
     if is_dry_run:
         return report, _describe_report(report)
@@ -116,6 +118,9 @@ def acknowledge_fork(
     result = f"Acknowledged. Publication resumes after version {lost.last_version}."
     if pause := client.get_status().pause:
         result += f"\n{format_pause(pause)}"
+    for task in client.list_tasks():
+        if task.needs_recovery and task.name != client.task:
+            result += f"\nThe task {task.name} still waits; see `petrel status --task {task.name}`."
     return lost, f"{description}\n{result}".strip()
 
 
@@ -125,7 +130,7 @@ def dismiss_fork(client: OperatorClient) -> Output:
     """End the alert about a fork, if no data directory was restored from a copy.
 
     That is the case if a retired key has leaked and forged a manifest, or if an earlier release
-    left a rotation unfinished. A version that a current key signed cannot be dismissed.
+    left a rotation unfinished. What a current key has signed cannot be dismissed.
     """
     client.dismiss_fork()
     return None, "Dismissed."
@@ -175,6 +180,8 @@ def _describe_report(report: ForkReport) -> str:
     lines = [f"Evidence: {fork.describe_evidence()}."]
     if fork.manifest is not None:
         lines.append(f"That version was published {format_time(fork.manifest.published_at)}.")
+    elif fork.receipt is not None:
+        lines.append(f"That upload was saved {format_time(fork.receipt.saved_at)}.")
     else:
         lines.append(
             "No site has shown where the histories diverge. If the copies are older than the time "
@@ -191,7 +198,7 @@ def _describe_report(report: ForkReport) -> str:
         f"Whatever it did after {start} may be undone:",
         "  - Revoked and rotated site and operator tokens may work again. Revoke or rotate them.",
         "    If one has uploaded to an unpublished round, run `petrel round abandon`.",
-        "  - Enrolments, rosters, schedules, settings, the proxy set and exclusions are as before.",
+        "  - Enrolments, rosters, schedules, settings, proxy set and group limits are as before.",
         "  - Retractions are gone. To repeat one, pause the rounds, acknowledge, and then retract.",
         "  - Nodes that it added must be stopped and erased. Nodes that it removed are back.",
         "  - Its receipts count in no later version.",

@@ -15,8 +15,8 @@ from petrel.cli.operator_support import (
     pass_operator_client,
 )
 from petrel.client.operator import OperatorClient
-from petrel.protocol.history_messages import SiteHistory, TeacherAlert, VersionSummary
 from petrel.protocol.names import resolve_names
+from petrel.protocol.operator.history import SiteHistory, TeacherAlert, VersionSummary
 
 SHOWN_OUTCOME_COUNT = 24
 

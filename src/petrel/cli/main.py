@@ -8,6 +8,8 @@ import click
 
 COMMANDS: dict[str, tuple[str, str]] = {
     "agent": ("agent:agent", "Take part in every round, unattended, with the site's model."),
+    "predict": ("predict:predict", "Score local images with the model that the agent trained."),
+    "provenance": ("provenance:provenance", "Verify what a model in best/ was trained on."),
     "upload": ("upload:upload", "Upload a site's predictions and print the receipt."),
     "download": ("download:download", "Download and verify the teacher."),
     "validate": ("validate:validate", "Check a prediction file without uploading it."),
@@ -19,6 +21,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "simulate": ("simulate:simulate", "Run simulated sites against a cluster."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
     "node": ("node:node", "Run, add or remove a node, or declare silent nodes lost."),
+    "task": ("task:task_group", "Add, list and close tasks, and enrol sites in them."),
     "site": ("site:site", "Enrol, list, schedule, suspend and revoke sites."),
     "reference-labels": (
         "reference_labels:reference_labels",
@@ -64,16 +67,23 @@ class LazyGroup(click.Group):
 
     def invoke(self, ctx: click.Context) -> Any:
         from petrel.protocol.errors import PetrelError
+        from petrel.protocol.tasks import DEFAULT_TASK, add_task_option
 
         try:
             return super().invoke(ctx)
+        except click.ClickException as error:
+            message = add_task_option(error.message, ctx.meta.get("task", DEFAULT_TASK))
+            error.message = message  # type: ignore[misc]  # The subclass sets the exit status.
+            raise
         except PetrelError as error:
-            raise click.ClickException(str(error)) from error
+            message = add_task_option(str(error), ctx.meta.get("task", DEFAULT_TASK))
+            raise click.ClickException(message) from error
 
 
 @click.group(cls=LazyGroup)
 @click.version_option(
     package_name="petrel-distill" if is_installed("node") else "petrel-distill-client"
 )
-def main() -> None:
+@click.option("--task", metavar="NAME", help="The same as a command's own --task.")
+def main(task: str | None) -> None:
     """Train shared diagnostic models without moving scans or weights."""

@@ -1,4 +1,4 @@
-"""`petrel node add` and `petrel node remove`."""
+"""`petrel node add`, `petrel node remove` and `petrel node set-region`."""
 
 import time
 from pathlib import Path
@@ -9,11 +9,15 @@ from msgspec.structs import asdict
 
 from petrel.cli.operator_support import Output, needs_confirmation, pass_operator_client, yes_option
 from petrel.cli.options import json_option, print_json
+from petrel.cli.paths import LocalPath
+from petrel.cli.status import format_regions
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
 from petrel.placement.membership import get_fault_tolerance
-from petrel.protocol.cluster_key import KEY_FILE
-from petrel.protocol.node_messages import MembershipReport, NewNode
+from petrel.placement.regions import describe_regions
+from petrel.protocol.operator.cluster_key import KEY_FILE
+from petrel.protocol.operator.nodes import MembershipReport, NewNode, RegionReport
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.provisioning import cluster_directory, node_addresses, node_changes
 from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.rpc.addresses import NodeAddress
@@ -22,13 +26,14 @@ POLL_INTERVAL_SECONDS = 0.25
 
 
 @click.command("add")
-@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("directory", type=LocalPath(exists=True, file_okay=False))
 @click.option("--host", help="The name by which peers reach the node.  [default: this machine]")
 @click.option("--endpoint", help="The URL that sites use.  [default: https://HOST:PORT]")
+@click.option("--region", help="The node's region. Required if the other nodes have one.")
 @click.option(
     "--credentials",
     "credentials_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=LocalPath(exists=True, dir_okay=False),
     envvar="PETREL_CREDENTIALS",
     show_envvar=True,
     help="An operator's credentials file.  [default: DIRECTORY/admin.toml]",
@@ -38,6 +43,7 @@ def add_node(
     directory: Path,
     host: str | None,
     endpoint: str | None,
+    region: str | None,
     credentials_path: Path | None,
     as_json: bool,
 ) -> None:
@@ -47,19 +53,25 @@ def add_node(
     """
     click.get_current_context().with_resource(lock_cluster_directory(directory))
     credentials_path = credentials_path or directory / cluster_directory.ADMIN_CREDENTIALS_FILE
-    with OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client:
+    with OperatorClient.from_credentials(
+        credentials_path, cluster_directory=directory, task=DEFAULT_TASK
+    ) as client:
         report = client.get_membership()
+        if region is None and (regions := _describe_regions(report)):
+            names = ", ".join(each.name for each in regions)
+            raise click.UsageError(f"--region is missing; the other nodes are in {names}")
         addresses = msgspec.convert(report.nodes, list[NodeAddress], from_attributes=True)
         last_path = cluster_directory.get_node_path(directory, len(addresses) - 1)
         is_interrupted = (
             report.nodes[-1].state == "joining"
             and not last_path.exists()
-            and addresses[-1] == node_changes.plan_node_address(addresses[:-1], host, endpoint)
+            and addresses[-1]
+            == node_changes.plan_node_address(addresses[:-1], host, endpoint, region)
         )
         if not is_interrupted:
-            addresses.append(node_changes.plan_node_address(addresses, host, endpoint))
+            addresses.append(node_changes.plan_node_address(addresses, host, endpoint, region))
         node_id, address = len(addresses) - 1, addresses[-1]
-        client.add_node(NewNode(node_id, **asdict(address)))
+        report = client.add_node(NewNode(node_id, **asdict(address)))
     removed_nodes = _list_removed_nodes(report)
     path = node_changes.create_node_directory(directory, addresses, removed_nodes)
     node_changes.mark_removed_nodes(directory, removed_nodes)
@@ -70,6 +82,23 @@ def add_node(
     else:
         click.echo(f"Node {node_id} is registered: {address.endpoint}")
         click.echo(f"It joins once it runs on {address.host}: petrel node run {path}")
+        if regions := _describe_regions(report):
+            click.echo(format_regions(regions))
+
+
+@click.command("set-region")
+@click.argument("region")
+@click.argument(
+    "node_ids", metavar="INDEX...", type=click.IntRange(0, 9999), nargs=-1, required=True
+)
+@pass_operator_client
+def set_region(client: OperatorClient, region: str, node_ids: tuple[int, ...]) -> Output:
+    """Set the region of some nodes. An empty REGION removes them from theirs."""
+    if region:
+        node_addresses.check_region(region)
+    report = client.set_region(node_ids, region)
+    regions = _describe_regions(report)
+    return report, format_regions(regions) if regions else "No node has a region."
 
 
 @click.command("remove")
@@ -100,7 +129,9 @@ def remove_node(client: OperatorClient, node_id: int) -> Output:
     if (directory / KEY_FILE).exists():
         with lock_cluster_directory(directory):
             node_changes.mark_removed_nodes(directory, _list_removed_nodes(report))
-    return report, f"Node {node_id} is removed. Stop it and erase its directory."
+    text = f"Node {node_id} is removed. Stop it and erase its directory."
+    regions = _describe_regions(report)
+    return report, f"{text}\n{format_regions(regions)}" if regions else text
 
 
 def _wait_for_removal(
@@ -122,6 +153,13 @@ def _wait_for_removal(
                 raise
             steps = [f"Waiting for the cluster: {error}"]
     return report
+
+
+def _describe_regions(report: MembershipReport) -> list[RegionReport]:
+    """Return the regions once the pending changes are complete, and while no node has failed."""
+    states = ("joining", "promoting", "active")
+    regions = {node.node_id: node.region for node in report.nodes if node.state in states}
+    return describe_regions(regions, (), get_fault_tolerance(len(regions)))
 
 
 def _list_removed_nodes(report: MembershipReport) -> list[int]:

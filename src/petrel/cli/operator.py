@@ -12,11 +12,12 @@ from petrel.cli.operator_support import (
     pass_operator_client,
 )
 from petrel.cli.options import json_option, print_json
+from petrel.cli.paths import LocalPath
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import OperatorDetails, OperatorRole
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.names import compose_name, fold_name, resolve_names
+from petrel.protocol.operator.access import OperatorDetails, OperatorRole
 
 
 @click.group()
@@ -83,11 +84,11 @@ def revoke_operator(client: OperatorClient, name: str) -> Output:
 
 
 @operator.command("recover")
-@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("directory", type=LocalPath(exists=True, file_okay=False))
 @click.option(
     "--ca-certificate",
     "ca_certificate_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=LocalPath(exists=True, dir_okay=False),
     help="The file that `cluster init` got, if DIRECTORY/admin.toml is gone.",
 )
 @click.option(

@@ -11,8 +11,10 @@ from typing import Any
 import click
 from tabulate import tabulate
 
-from petrel.cli.options import credentials_option, json_option, print_json
+from petrel.cli.options import credentials_option, json_option, print_json, task_option
+from petrel.cli.paths import LocalPath
 from petrel.client.operator import OperatorClient
+from petrel.protocol.tasks import add_task_option
 
 Output = tuple[Any, str]
 """A command's result as a JSON document and as text."""
@@ -22,14 +24,14 @@ CONFIRMED_KEY = "petrel.is_confirmed"
 
 output_directory_option = click.option(
     "--output-directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     required=True,
     help="Where each NAME.toml is written.",
 )
 
 cluster_directory_option = click.option(
     "--cluster-directory",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=LocalPath(exists=True, file_okay=False),
     envvar="PETREL_CLUSTER_DIRECTORY",
     show_envvar=True,
     help="Has the cluster key, which some changes need.  [default: that of the credentials]",
@@ -55,20 +57,25 @@ def pass_operator_client(function: Callable[..., Output]) -> Callable[..., None]
     """Add the operator commands' common options, pass an OperatorClient, and print the result."""
 
     @credentials_option
+    @task_option
     @cluster_directory_option
     @json_option
     @functools.wraps(function)
     def run_command(
-        credentials_path: Path, cluster_directory: Path | None, as_json: bool, **parameters: Any
+        credentials_path: Path,
+        cluster_directory: Path | None,
+        task: str,
+        as_json: bool,
+        **parameters: Any,
     ) -> None:
         with OperatorClient.from_credentials(
-            credentials_path, cluster_directory=cluster_directory
+            credentials_path, cluster_directory=cluster_directory, task=task
         ) as client:
             document, text = function(client, **parameters)
         if as_json:
             print_json(document)
         else:
-            click.echo(text)
+            click.echo(add_task_option(text, task))
 
     return run_command
 

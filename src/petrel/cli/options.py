@@ -1,15 +1,17 @@
 """Options and output shared by the commands that reach a cluster."""
 
-from pathlib import Path
 from typing import Any
 
 import click
 import msgspec
 
+from petrel.cli.paths import LocalPath
+from petrel.client.task_selection import TASK_VARIABLE, select_task
+
 credentials_option = click.option(
     "--credentials",
     "credentials_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     envvar="PETREL_CREDENTIALS",
     show_envvar=True,
     required=True,
@@ -17,10 +19,28 @@ credentials_option = click.option(
 )
 ca_file_option = click.option(
     "--ca-file",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     envvar="PETREL_CA_FILE",
     show_envvar=True,
     help="An extra CA file, for a proxy that inspects TLS.",
+)
+
+
+def _select_task(context: click.Context, _: click.Parameter, value: str | None) -> str:
+    """`petrel --task` precedes the variable. `meta` gives the result to the command group."""
+    if context.get_parameter_source("task") is not click.core.ParameterSource.COMMANDLINE:
+        value = context.find_root().params.get("task") or value
+    context.meta["task"] = task = select_task(value)
+    return task
+
+
+task_option = click.option(
+    "--task",
+    metavar="NAME",
+    envvar=TASK_VARIABLE,
+    show_envvar=True,
+    callback=_select_task,
+    help="The task to which the command applies.  [default: default]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
 

@@ -9,6 +9,7 @@ from petrel.protocol.accounting import (
     DEFAULT_DELTA,
     TierLoss,
     build_privacy_report,
+    compute_epsilon,
     describe_lost_privacy,
     format_guess_accuracy,
     project_privacy,
@@ -35,6 +36,20 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
     """Show the epsilon of one site's score for one image and finding, up to the latest version."""
     if not 0 < delta < 1:
         raise click.UsageError(f"--delta is {delta}; expected a value in (0, 1)")
+    document, text = _report_own_loss(client, delta)
+    if others := client.list_overlapping_tasks():
+        rho = document.get("cumulative_rho", 0) + document.get("unconfirmed_rho", 0)
+        rho += sum(task.cumulative_rho for task in others)
+        names, epsilon = [task.name for task in others], compute_epsilon(rho, delta)
+        document["shared"] = {"tasks": names, "cumulative_rho": rho, "cumulative_epsilon": epsilon}
+        text += (
+            f"\n\nThis task shares images and findings with {', '.join(names)}. The losses of a "
+            f"score that a site sends to all of them add up to an epsilon of {epsilon:,.2f}."
+        )
+    return document, text
+
+
+def _report_own_loss(client: OperatorClient, delta: float) -> Output:
     manifests = client.list_teachers(1)
     current = client.get_privacy_report()
     if current is None:
@@ -47,6 +62,9 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
         settings = override_settings(Settings(), client.get_settings().values)
         ledger = describe_lost_privacy(settings.aggregation, rho)
     scope = f"up to version {version}" if version else "in the versions that the cluster has lost"
+    if unconfirmed_rho := current.unconfirmed_rho:
+        scope += f", including a rho of {unconfirmed_rho:,.1f} for a fork that is not acknowledged"
+    ledger = msgspec.structs.replace(ledger, unconfirmed_rho=unconfirmed_rho)
     report = build_privacy_report(ledger, delta)
     rows = [
         (

@@ -1,21 +1,26 @@
 """`petrel proxy-set`."""
 
-from importlib import import_module
 from importlib.util import find_spec
 from pathlib import Path
+from pkgutil import resolve_name
 from textwrap import indent
 
 import click
 
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
-from petrel.client.paths import resolve_output_path
+from petrel.cli.paths import LocalPath, write_output_file
+from petrel.cli.proxy_image_fetch import fetch
 from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info
 from petrel.client.site import Client
-from petrel.files.atomic_writes import replace_atomically
 
 OPERATOR_MODULE = "petrel.cli.proxy_set_update"
-OPERATOR_COMMANDS = {"set-description": "set_description", "update": "update"}
+OPERATOR_COMMANDS = {
+    "create": "petrel.cli.proxy_image_sources:create",
+    "set-description": f"{OPERATOR_MODULE}:set_description",
+    "set-images": "petrel.cli.proxy_image_sources:set_images",
+    "update": f"{OPERATOR_MODULE}:update",
+}
 
 
 class ProxySetGroup(click.Group):
@@ -27,9 +32,10 @@ class ProxySetGroup(click.Group):
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name in OPERATOR_COMMANDS and find_spec(OPERATOR_MODULE):
-            module = import_module(OPERATOR_MODULE)
-            command: click.Command = getattr(module, OPERATOR_COMMANDS[cmd_name])
+            command: click.Command = resolve_name(OPERATOR_COMMANDS[cmd_name])
             return command
+        if cmd_name == "accept":
+            ctx.fail("`accept` was removed; pass --proxy-set-id to upload, download and agent")
         return super().get_command(ctx, cmd_name)
 
 
@@ -38,46 +44,45 @@ def proxy_set() -> None:
     """The public images and findings that every site scores."""
 
 
+proxy_set.add_command(fetch)
+
+
 @proxy_set.command()
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     help="The CSV file to write. Default: standard output.",
 )
-@click.option("--newest", "is_newest", is_flag=True, help="The newest set, accepted or not.")
-@click.option("--id", "proxy_set_id", metavar="ID", help="The set that a manifest names.")
+@click.option("--newest", "is_newest", is_flag=True, help="The set of the next round.")
+@click.option("--id", "set_id", metavar="ID", help="Any set of `petrel proxy-set list`.")
 @pass_client(retry_seconds=10)
 def export(
     client: Client,
     output_path: Path | None,
     is_newest: bool,
-    proxy_set_id: str | None,
+    set_id: str | None,
     as_json: bool,
 ) -> None:
     """Write a CSV template: the header `image_id,FINDING,...` and one empty row per image.
 
-    Its rows and columns are in the order that arrays use: by default, that of the set which the
-    site has accepted.
+    Its rows and columns are in the order that arrays use. By default, it has the set that the
+    site last scored.
     """
-    if is_newest and proxy_set_id:
+    if is_newest and set_id:
         raise click.UsageError("expected at most one of --newest and --id")
-    current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(proxy_set_id)
+    current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(set_id)
     summary = _summarize_set(current)
-    if is_newest and not as_json:
-        command = f"petrel proxy-set accept --id {current.id}"
-        click.echo(f"A site that has scored this set accepts it with `{command}`.", err=True)
+    if not as_json:
+        click.echo(f"Name this set with `--proxy-set-id {current.id}`.", err=True)
     if output_path is None:
         if as_json:
             print_json({**summary, "image_ids": current.image_ids})
         else:
             click.echo(current.build_template(), nl=False)
         return
-    try:
-        with replace_atomically(resolve_output_path(output_path)) as file:
-            file.write(current.build_template())
-    except OSError as error:
-        raise click.ClickException(f"cannot write {output_path}: {error.strerror}") from error
+    with write_output_file(output_path) as file:
+        file.write(current.build_template())
     if as_json:
         print_json(summary)
     else:
@@ -87,25 +92,27 @@ def export(
         )
 
 
-@proxy_set.command()
-@click.option(
-    "--id",
-    "proxy_set_id",
-    metavar="ID",
-    help="The set that the site scored.  [default: the newest set, unless the site may have "
-    "scored another]",
-)
+@proxy_set.command("list")
 @pass_client(retry_seconds=10)
-def accept(client: Client, proxy_set_id: str | None, as_json: bool) -> None:
-    """Give this site's uploads and teachers the order of a new proxy set. This is final."""
-    accepted = client.accept_proxy_set(proxy_set_id)
+def list_sets(client: Client, as_json: bool) -> None:
+    """List the IDs of the proxy sets, for --proxy-set-id."""
+    enrolment = client.get_enrolment()
+    roles = {
+        "last_scored": enrolment.proxy_set.id if enrolment.site else None,
+        "open_round": enrolment.round_set_id,
+        "newest": enrolment.newest_set_id,
+    }
     if as_json:
-        print_json(_summarize_set(accepted))
-    else:
-        click.echo(
-            f"Uploads and teachers now have the {accepted.image_count} images x "
-            f"{len(accepted.findings)} findings of proxy set {accepted.id}."
-        )
+        print_json({**roles, "proxy_sets": enrolment.proxy_sets, "lost_sets": enrolment.lost_sets})
+        return
+    for each in enrolment.proxy_sets + enrolment.lost_sets:
+        is_lost = each in enrolment.lost_sets
+        notes = [
+            f"{each.image_count} images x {len(each.findings)} findings",
+            "lost by the cluster" if is_lost else f"from round {each.first_round}",
+            *(role.replace("_", " ") for role, set_id in roles.items() if set_id == each.id),
+        ]
+        click.echo(f"{each.id}  {', '.join(notes)}")
 
 
 @proxy_set.command()

@@ -5,25 +5,33 @@ from pathlib import Path
 import click
 import msgspec
 
-from petrel.cli.column_options import finding_names_option, pass_column_options
+from petrel.aggregation.inputs import MIN_IMAGE_SHARE
+from petrel.cli.column_options import (
+    finding_names_option,
+    irregular_ids_option,
+    pass_column_options,
+)
 from petrel.cli.operator_support import (
     Output,
     needs_confirmation,
     pass_operator_client,
     yes_option,
 )
+from petrel.cli.paths import LocalPath
 from petrel.client.operator import OperatorClient
+from petrel.protocol.operator.proxy_set_updates import ProxySetChange
 from petrel.protocol.proxy_set_description import ProxySetDescription
-from petrel.protocol.proxy_set_updates import ProxySetChange
+from petrel.protocol.sparse_votes import (
+    SAFE_VOTE_SHARE,
+)
 from petrel.provisioning.proxy_sets import read_proxy_set
 from petrel.tables.options import ColumnOptions
 
 
 @click.command()
-@click.argument(
-    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
-)
+@click.argument("path", metavar="FILE", type=LocalPath(exists=True, dir_okay=False))
 @finding_names_option
+@irregular_ids_option
 @pass_column_options
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only print what would change.")
 @yes_option
@@ -32,6 +40,7 @@ def update(
     client: OperatorClient,
     path: Path,
     finding_names: tuple[str, ...],
+    allow_irregular_ids: bool,
     column_options: ColumnOptions,
     is_dry_run: bool,
 ) -> Output:
@@ -42,7 +51,7 @@ def update(
     one. This needs the cluster key.
     """
     click.echo(f"Reading {path}.", err=True)
-    successor = read_proxy_set(path, column_options, finding_names)
+    successor = read_proxy_set(path, column_options, finding_names, allow_irregular_ids)
     click.echo(f"Sending {successor.image_count:,} image IDs.", err=True)
     request = client.prepare_proxy_set_update(successor.image_id_file, successor.findings)
     if is_dry_run or needs_confirmation():
@@ -58,9 +67,7 @@ def update(
 
 
 @click.command("set-description")
-@click.argument(
-    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
-)
+@click.argument("path", metavar="FILE", type=LocalPath(exists=True, dir_okay=False))
 @pass_operator_client
 def set_description(client: OperatorClient, path: Path) -> Output:
     """Replace the text that sites read with `petrel proxy-set describe`. For operators.
@@ -97,6 +104,18 @@ def _describe_change(change: ProxySetChange, verb: str) -> str:
         f"{change.range_image_count / change.image_count:.1%} of the set is or was one",
         f"  Secret pool: {change.pool_image_count:,} images. It keeps its members where it can, "
         "and replaces withdrawn ones",
-        "Each site abstains on what is new until it runs `petrel proxy-set accept`.",
+        "Each site abstains on what is new until it uploads on the new set.",
+        "From now on, sites that use arrays must name their set with --proxy-set-id.",
     ]
+    if change.added_findings:
+        lines.append(
+            f"An added finding needs scores on at least {SAFE_VOTE_SHARE:.0%} of all images."
+        )
+    kept_count = change.image_count - change.added_image_count
+    if kept_count < MIN_IMAGE_SHARE * (kept_count + change.withdrawn_image_count):
+        lines.append(
+            f"Uploads on this set can cover too little of round {change.first_round - 1} to count. "
+            "Before sites score it, close that round, or run "
+            f"`petrel round abandon {change.first_round - 1}`."
+        )
     return "\n".join(lines)

@@ -1,14 +1,16 @@
 """`petrel receipt`."""
 
-from typing import BinaryIO
+from pathlib import Path
 
 import click
 
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
+from petrel.cli.paths import LocalPath
 from petrel.client.site import Client
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Receipt
+from petrel.protocol.tasks import DEFAULT_TASK
 
 MAX_RECEIPT_BYTES = 2**16
 
@@ -19,16 +21,18 @@ def receipt() -> None:
 
 
 @receipt.command()
-@click.argument("file", type=click.File("rb"))
+@click.argument("file", type=LocalPath(exists=True, dir_okay=False, allow_dash=True))
 @pass_client()
-def verify(client: Client, file: BinaryIO, as_json: bool) -> None:
+def verify(client: Client, file: Path, as_json: bool) -> None:
     """Check that the cluster signed FILE, the output of `petrel upload --json`.
 
     Any credentials of the cluster will do. The cluster is asked only for a signing key that the
     state directory does not know. Exit status: 0 genuine, 1 not.
     """
+    with click.open_file(file, "rb") as stream:
+        document = stream.read(MAX_RECEIPT_BYTES)
     try:
-        verified = client.verify_receipt(file.read(MAX_RECEIPT_BYTES))
+        verified = client.verify_receipt(document)
     except VerificationError as error:
         if as_json:
             print_json({"is_valid": False, "detail": str(error)})
@@ -40,9 +44,10 @@ def verify(client: Client, file: BinaryIO, as_json: bool) -> None:
 
 
 def format_receipt(receipt: Receipt) -> str:
+    task = "" if receipt.task == DEFAULT_TASK else f" of the task {receipt.task}"
     return (
-        f"Saved in round {receipt.round} for {receipt.site}.\n"
+        f"Saved in round {receipt.round}{task} for {receipt.site}.\n"
         f"  saved at         {receipt.saved_at:%Y-%m-%d %H:%M:%S %Z}\n"
         f"  sha256           {receipt.sha256}\n"
         f"  idempotency key  {receipt.idempotency_key}"
-    )
+    ) + (f"\n  warning          {receipt.warning}" if receipt.warning else "")

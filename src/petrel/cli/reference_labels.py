@@ -7,6 +7,7 @@ import numpy as np
 
 from petrel.cli.column_options import pass_column_options
 from petrel.cli.operator_support import Output, format_table, pass_operator_client
+from petrel.cli.paths import LocalPath
 from petrel.client.operator import OperatorClient
 from petrel.client.predictions.labels import read_reference_labels
 from petrel.protocol.reference_labels import ReferenceLabelsReport
@@ -19,9 +20,7 @@ def reference_labels() -> None:
 
 
 @reference_labels.command("set")
-@click.argument(
-    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
-)
+@click.argument("path", metavar="FILE", type=LocalPath(exists=True, dir_okay=False))
 @pass_column_options
 @pass_operator_client
 def set_labels(client: OperatorClient, path: Path, column_options: ColumnOptions) -> Output:
@@ -29,10 +28,11 @@ def set_labels(client: OperatorClient, path: Path, column_options: ColumnOptions
 
     FILE is a table with the columns image_id,FINDING,... and the values 0, 1 or empty.
     """
-    labels = read_reference_labels(path, client.download_proxy_set(), column_options)
+    proxy_set = client.download_proxy_set()
+    labels = read_reference_labels(path, proxy_set, column_options)
     if np.isnan(labels).all():
         raise click.ClickException(f"{path} has no label; `reference-labels clear` removes them")
-    return _format_report(client.set_reference_labels(labels))
+    return _format_report(client.set_reference_labels(labels, proxy_set.id))
 
 
 @reference_labels.command("show")

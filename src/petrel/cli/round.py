@@ -1,5 +1,7 @@
 """`petrel round`."""
 
+from typing import get_args
+
 import click
 
 from petrel.cli.operator_support import (
@@ -11,7 +13,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import Pause, RoundReport
+from petrel.protocol.operator.rounds import BlockerCause, Pause, RoundReport
 
 MAX_LISTED_SITES = 10
 
@@ -71,6 +73,18 @@ def abandon_round(client: OperatorClient, round_number: int) -> Output:
     return report, format_round(report)
 
 
+@round_group.command("skip-scan")
+@click.argument("round_number", metavar="ROUND", type=ROUND_NUMBER)
+@yes_option
+@pass_operator_client
+def skip_scan(client: OperatorClient, round_number: int) -> Output:
+    """Publish without a round's collusion scan, if it keeps failing. Needs the cluster key."""
+    if needs_confirmation():
+        click.confirm(f"Leave any colluders of round {round_number} unlimited?", abort=True)
+    client.skip_scan(round_number)
+    return {"round": round_number}, f"The collusion scan of round {round_number} is skipped."
+
+
 @round_group.command("pause")
 @click.option("--reason", default="", help="Shown to other operators.")
 @pass_operator_client
@@ -84,8 +98,15 @@ def pause_rounds(client: OperatorClient, reason: str) -> Output:
 @click.option(
     "--publish-suspended",
     is_flag=True,
-    help="Resume even if a closed round has the votes of sites that were suspended since. "
-    "With --confirm-repeated, also accept an outdated round or an unrepeated retraction.",
+    help="Resume even if a closed round has the votes of sites that were suspended since.",
+)
+@click.option(
+    "--override",
+    "overrides",
+    type=click.Choice(get_args(BlockerCause)),
+    metavar="CAUSE",
+    multiple=True,
+    help="With --confirm-repeated: accept one cause that its refusal names. Repeatable.",
 )
 @click.option(
     "--confirm-repeated",
@@ -94,11 +115,18 @@ def pause_rounds(client: OperatorClient, reason: str) -> Output:
 )
 @pass_operator_client
 def resume_rounds(
-    client: OperatorClient, publish_suspended: bool, confirm_repeated: bool
+    client: OperatorClient,
+    publish_suspended: bool,
+    overrides: tuple[BlockerCause, ...],
+    confirm_repeated: bool,
 ) -> Output:
     """End a pause. If the open round's deadline has passed, it closes now."""
-    end_pause = client.confirm_recovery if confirm_repeated else client.resume_rounds
-    end_pause(publish_suspended=publish_suspended)
+    if confirm_repeated:
+        client.confirm_recovery(publish_suspended=publish_suspended, overrides=overrides)
+    elif overrides:
+        raise click.UsageError("--override needs --confirm-repeated")
+    else:
+        client.resume_rounds(publish_suspended=publish_suspended)
     return {"is_paused": False}, "Rounds close and are published again."
 
 

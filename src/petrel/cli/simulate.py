@@ -8,10 +8,10 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from petrel.cli.options import credentials_option, json_option, print_json
+from petrel.cli.options import credentials_option, json_option, print_json, task_option
 from petrel.client.operator import OperatorClient
-from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import read_credentials
+from petrel.protocol.operator.cluster_key import find_cluster_key
 from petrel.simulation.populations import DESIGNS, Population, compute_min_known_fraction
 from petrel.simulation.results import build_report, format_summary, summarize_round
 from petrel.simulation.sites import SiteSimulation, enrol_population
@@ -30,6 +30,7 @@ def parse_range(text: str, site_count: int) -> range:
 
 @click.command(context_settings={"show_default": True})
 @credentials_option
+@task_option
 @click.option("--sites", "site_count", type=click.IntRange(1), default=100, help="On all machines.")
 @click.option("--range", "range_text", metavar="FIRST[-LAST]", help="The sites of this machine.")
 @click.option("--enrol-only", is_flag=True, help="Enrol all sites with their rosters, and exit.")
@@ -53,6 +54,7 @@ def parse_range(text: str, site_count: int) -> range:
 @json_option
 def simulate(
     credentials_path: Path,
+    task: str,
     site_count: int,
     range_text: str | None,
     enrol_only: bool,
@@ -81,7 +83,9 @@ def simulate(
         read_credentials(credentials_path), preferred_endpoint_index=site_indices.start
     )
     cluster_key = find_cluster_key(credentials_path)
-    with OperatorClient(credentials, cluster_key=cluster_key, retry_seconds=60) as operator:
+    with OperatorClient(
+        credentials, cluster_key=cluster_key, retry_seconds=60, task=task
+    ) as operator:
         proxy_set = operator.get_proxy_set()
         population = Population(
             population_name,

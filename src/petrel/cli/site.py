@@ -20,18 +20,16 @@ from petrel.cli.operator_support import (
     pass_operator_client,
     yes_option,
 )
+from petrel.cli.paths import LocalPath
 from petrel.cli.tier_forecast import describe_tiers
 from petrel.client.errors import ProblemError
-from petrel.client.operator import OperatorClient, get_enrolment_batch_size
-from petrel.protocol.admin_messages import (
-    RosterChange,
-    Rosters,
-    SiteDetails,
-    check_new_name,
-)
+from petrel.client.operator import OperatorClient
+from petrel.client.operator.sites import get_enrolment_batch_size
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.names import fold_name, match_findings, resolve_names
+from petrel.protocol.operator.fields import check_new_name
+from petrel.protocol.operator.sites import RosterChange, Rosters, SiteDetails
 from petrel.tables.options import ColumnOptions
 
 names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -41,7 +39,7 @@ def roster_options(function: Callable[..., Any]) -> Callable[..., Any]:
     function = click.option(
         "--from-csv",
         "csv_path",
-        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        type=LocalPath(exists=True, dir_okay=False),
         help="A table with the columns name,findings or name,FINDING,...",
     )(pass_column_options(function))
     function = click.option(
@@ -63,6 +61,12 @@ def site() -> None:
 @output_directory_option
 @click.option("--first-round", type=ROUND_NUMBER, help="Join in this round.  [default: now]")
 @click.option(
+    "--download-only",
+    "is_download_only",
+    is_flag=True,
+    help="The sites get every teacher, but never vote and are never waited for.",
+)
+@click.option(
     "--reuse-credentials",
     "reuses_credentials",
     is_flag=True,
@@ -78,21 +82,24 @@ def add_sites(
     column_options: ColumnOptions,
     output_directory: Path,
     first_round: int | None,
+    is_download_only: bool,
     reuses_credentials: bool,
 ) -> Output:
     """Enrol sites and write their credentials. Safe to repeat after an interruption."""
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
+    if is_download_only and any(rosters.values()):
+        raise click.UsageError("a site with --download-only cannot be approved for findings")
     enrolled = {fold_name(site.name): site for site in client.list_sites()}
+    new_names = [name for name in rosters if fold_name(name) not in enrolled]
+    _check_new_sites(output_directory, new_names, reuses_credentials)
     owners: dict[str, str] = {}
     for name in rosters:
-        _check_addition(
-            client, output_directory, name, enrolled.get(fold_name(name)), reuses_credentials
-        )
+        if existing := enrolled.get(fold_name(name)):
+            _check_repetition(client, output_directory, name, existing)
         file_name = get_credentials_path(output_directory, name).name
         if (owner := owners.setdefault(fold_name(file_name), name)) != name:
             raise click.ClickException(f"{owner!r} and {name!r} would share the file {file_name}")
 
-    new_names = [name for name in rosters if fold_name(name) not in enrolled]
     # A note below a list of names can look like a name.
     listing = "".join(f"  {name}\n" for name in new_names) if csv_path else ""
     if listing and needs_confirmation():
@@ -101,7 +108,13 @@ def add_sites(
 
     def enrol_batch(batch: list[str], tokens: list[str]) -> list[Credentials]:
         batch_rosters = [rosters[name] for name in batch]
-        return client.add_sites(batch, batch_rosters, tokens=tokens, first_round=first_round)
+        return client.add_sites(
+            batch,
+            batch_rosters,
+            tokens=tokens,
+            first_round=first_round,
+            is_download_only=is_download_only,
+        )
 
     batch_size = get_enrolment_batch_size(rosters.values())
     for start in range(0, len(rosters), batch_size):
@@ -316,23 +329,26 @@ def _edit_rosters(client: OperatorClient, edits: Rosters, is_addition: bool) -> 
     return True
 
 
-def _check_addition(
-    client: OperatorClient,
-    directory: Path,
-    name: str,
-    existing: SiteDetails | None,
-    reuses_credentials: bool,
-) -> None:
-    if existing is None:
+def _check_new_sites(directory: Path, names: list[str], reuses_credentials: bool) -> None:
+    for name in names:
         check_new_name(name)
-    path = get_credentials_path(directory, name)
-    if existing is None and path.exists() and not reuses_credentials:
+    paths = [
+        str(path) for name in names if (path := get_credentials_path(directory, name)).exists()
+    ]
+    if paths and not reuses_credentials:
         raise click.ClickException(
-            f"{path} already exists; refusing to overwrite it. If a restore has undone the "
-            f"enrolment of {name!r}, add --reuse-credentials; otherwise move the file aside"
+            f"refusing to overwrite what already exists: {', '.join(paths)}. If a restore has "
+            "undone the enrolment of each such site, add --reuse-credentials; otherwise move its "
+            "file aside"
         )
+
+
+def _check_repetition(
+    client: OperatorClient, directory: Path, name: str, existing: SiteDetails
+) -> None:
+    path = get_credentials_path(directory, name)
     paths = [path, path.with_name(f"{path.name}.pending")]
-    if existing and not any(read_own_token(client, path, name) for path in paths):
+    if not any(read_own_token(client, path, name) for path in paths):
         raise click.ClickException(
             f"site {existing.name!r} is already enrolled; `petrel site rotate` issues a new token"
         )
@@ -377,5 +393,5 @@ def _format_sites(sites: list[SiteDetails]) -> Output:
     headers = ["Index", "Name", "State", "First round", "Last round", "Findings"]
     text = format_table(headers, rows)
     if names := [s.name for s in sites if s.state == "active" and not s.has_newest_proxy_set]:
-        text += f"\n\nThese sites have not accepted the newest proxy set: {', '.join(names)}"
+        text += f"\n\nThese sites have not scored the newest proxy set: {', '.join(names)}"
     return sites, text

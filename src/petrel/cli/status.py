@@ -1,6 +1,7 @@
 """`petrel status`."""
 
 import time
+from collections.abc import Callable
 
 import click
 from msgspec.structs import replace
@@ -8,11 +9,13 @@ from msgspec.structs import replace
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
 from petrel.cli.options import print_json
 from petrel.cli.round import format_round
+from petrel.cli.task import format_tasks
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import ClusterStatus, FindingReport, NodeReport
-from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.protocol.errors import ErrorCode
+from petrel.protocol.operator.nodes import RegionReport
+from petrel.protocol.operator.problems import ClusterProblem
+from petrel.protocol.operator.status import ClusterStatus, FindingReport, NodeReport
 
 POLL_INTERVAL_SECONDS = 0.5
 
@@ -29,11 +32,16 @@ POLL_INTERVAL_SECONDS = 0.5
 def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
     """Show the nodes, the round's progress, the latest version, and what is wrong."""
     try:
-        status = _wait_for_nodes(client, wait_seconds or 0) or client.get_status()
+        status = wait_for_status(client, _is_healthy, wait_seconds or 0) or client.get_status()
     except ProblemError as error:
         if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.INSUFFICIENT_STORAGE):
             raise
-        raise click.ClickException(f"{error}\n{_describe_readiness(client)}") from error
+        nodes = _collect_readiness(client)
+        if click.get_current_context().params["as_json"]:
+            print_json({"error": str(error), "nodes": nodes})
+        rows = [(node["endpoint"], node["detail"] or node["state"]) for node in nodes]
+        table = format_table(["Endpoint", "State"], rows)
+        raise click.ClickException(f"{error}\n{table}") from error
     if wait_seconds is not None and not _is_healthy(status):
         raise click.ClickException(
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
@@ -52,6 +60,8 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
         raise click.ClickException(f"publication has stopped\n{_format_nodes_and_problems(status)}")
     sections = [
         _format_nodes(status.nodes),
+        *([format_regions(status.regions)] if status.regions else []),
+        *([format_tasks(status.tasks), f"Task: {status.task}"] if len(status.tasks) > 1 else []),
         _format_rounds(status),
         _format_teacher(status),
         _format_findings(status.findings),
@@ -64,12 +74,14 @@ def _is_healthy(status: ClusterStatus) -> bool:
     return all(node.state == "ready" and not node.pending_repair_count for node in status.nodes)
 
 
-def _wait_for_nodes(client: OperatorClient, timeout_seconds: float) -> ClusterStatus | None:
-    """Return the first healthy status, or None at the timeout."""
+def wait_for_status(
+    client: OperatorClient, is_expected: Callable[[ClusterStatus], bool], timeout_seconds: float
+) -> ClusterStatus | None:
+    """Return the first expected status, or None at the timeout."""
     deadline = time.monotonic() + timeout_seconds
     while time.monotonic() < deadline:
         try:
-            if _is_healthy(status := client.get_status()):
+            if is_expected(status := client.get_status()):
                 return status
         except (ProblemError, TransportError) as error:
             if not error.is_retryable if isinstance(error, ProblemError) else error.is_permanent:
@@ -78,19 +90,19 @@ def _wait_for_nodes(client: OperatorClient, timeout_seconds: float) -> ClusterSt
     return None
 
 
-def _describe_readiness(client: OperatorClient) -> str:
+def _collect_readiness(client: OperatorClient) -> list[dict[str, str]]:
     """Ask each node for itself, which needs no quorum."""
     endpoints = {endpoint.url: endpoint for endpoint in client.transport.endpoints}
     rows = []
     for url in client.transport.endpoint_store.list_endpoints():
         try:
             client.transport.send_once(endpoints[url.rstrip("/")], "GET", "/readyz")
-            rows.append((url, "ready"))
+            rows.append((url, "ready", ""))
         except ProblemError as error:
-            rows.append((url, error.detail))
+            rows.append((url, "not_ready", error.detail))
         except TransportError:
-            rows.append((url, "unreachable"))
-    return format_table(["Endpoint", "State"], rows)
+            rows.append((url, "unreachable", ""))
+    return [dict(zip(("endpoint", "state", "detail"), row, strict=True)) for row in rows]
 
 
 def _format_nodes(nodes: list[NodeReport]) -> str:
@@ -109,6 +121,14 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
     ]
     headers = ["Node", "Endpoint", "State", "Release", "Version", "Repairs", "Disk free", "Detail"]
     return format_table(headers, rows)
+
+
+def format_regions(regions: list[RegionReport]) -> str:
+    rows = [
+        (region.name, ", ".join(map(str, region.nodes)), "yes" if region.survives_loss else "no")
+        for region in regions
+    ]
+    return format_table(["Region", "Nodes", "Cluster survives its loss"], rows)
 
 
 def _format_problem(problem: ClusterProblem) -> str:

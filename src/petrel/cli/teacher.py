@@ -17,8 +17,8 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import MAX_LISTED_VERSIONS, PruneResult
 from petrel.protocol.messages import Retraction
+from petrel.protocol.operator.teachers import MAX_LISTED_VERSIONS, PruneResult
 
 
 @click.group()

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import FindingReport
+from petrel.protocol.operator.status import FindingReport
 
 
 def describe_tiers(client: OperatorClient) -> str:

@@ -18,11 +18,12 @@ from petrel.cli.client_support import (
     print_or_discard,
 )
 from petrel.cli.options import format_json
+from petrel.cli.paths import LocalPath
 from petrel.cli.receipt import format_receipt
 from petrel.client.errors import NotSavedError, OutcomeUnknownError
 from petrel.client.site import Client
 from petrel.client.state import StateDirectory
-from petrel.client.upload_records import EARLIER_RUN_ADVICE, NOT_SAVED_NOTE, has_unresolved_upload
+from petrel.client.uploads.records import EARLIER_RUN_ADVICE, NOT_SAVED_NOTE, has_unresolved_upload
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Receipt
 
@@ -43,11 +44,13 @@ def report_failure(command: Command) -> Command:
         except (PetrelError, MemoryError, OSError) as error:
             # Neither the site nor the predictions may be known, so any unresolved upload counts.
             detail = str(error) or type(error).__name__
-            if has_unresolved_upload(StateDirectory(arguments["state_directory"]), None):
+            if has_unresolved_upload(
+                StateDirectory(arguments["state_directory"], arguments["task"]), None
+            ):
                 _exit_with_outcome("unknown", f"{detail}. {EARLIER_RUN_ADVICE}", as_json)
             _exit_with_outcome("not_saved", detail, as_json)
         except KeyboardInterrupt as interrupt:
-            state = StateDirectory(arguments["state_directory"])
+            state = StateDirectory(arguments["state_directory"], arguments["task"])
             is_not_saved = NOT_SAVED_NOTE in getattr(interrupt, "__notes__", ())
             if is_not_saved or not has_unresolved_upload(state, None):
                 _exit_with_outcome("not_saved", "interrupted", as_json)
@@ -57,7 +60,7 @@ def report_failure(command: Command) -> Command:
 
 
 @click.command()
-@click.argument("file", type=click.Path(path_type=Path))
+@click.argument("file", type=LocalPath())
 @click.option(
     "--round",
     "round_number",

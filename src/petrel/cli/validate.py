@@ -7,11 +7,12 @@ import click
 
 from petrel.cli.client_support import pass_client, pass_read_options
 from petrel.cli.options import print_json
+from petrel.cli.paths import LocalPath
 from petrel.client.site import Client
 
 
 @click.command()
-@click.argument("file", type=click.Path(path_type=Path))
+@click.argument("file", type=LocalPath())
 @click.option("--strict", "is_strict", is_flag=True, help="Exit with 1 after a warning too.")
 @pass_read_options
 @pass_client(retry_seconds=5)

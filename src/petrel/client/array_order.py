@@ -1,134 +1,94 @@
-"""Which proxy set's order a site's arrays have. Nothing here does I/O.
+"""The proxy sets that a site knows, and when an array must name its set. Nothing here does I/O.
 
-The cluster and each of the site's state directories hold a copy of one ArrayOrder. A state
-directory can miss an acceptance on another machine, and the cluster can lose one in a restore.
-
-Invariant: the set of a state directory changes only through an acceptance.
+Invariant: an array has the order of the set that the caller names. Without a name, it is refused
+unless only one set can exist. Data with image IDs needs no name.
 """
 
-from collections.abc import Sequence
+from itertools import takewhile
 
 import msgspec
 from msgspec.structs import replace
 
-from petrel.client.errors import ArrayOrderError
-from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteInfo
-from petrel.protocol.teacher_comparison import FindingComparison
+from petrel.protocol.messages import ProxySetInfo, SiteInfo
 
-MIN_ORDER_CORRELATION = 0.2
+NAMING_REMEDY = "pass proxy_set_id in Python, or --proxy-set-id to a command"
 
 
 class Enrolment(msgspec.Struct, frozen=True):
-    """`proxy_set` is the site's accepted set. An operator has no `site`, and the current set."""
+    """`proxy_set` is the set that the site last scored. An operator has the open round's."""
 
     site: SiteInfo | None
     proxy_set: ProxySetInfo
     current_id: str | None = None
     """The open round's set, if that is another one."""
-    order: ArrayOrder | None = None
-    """None for an operator, and in the records and answers of releases before 0.4.0."""
-    later_ids: list[str] = []
-    """The cluster's newest set and the accepted one, if they follow the open round's."""
-    conflicting_id: str | None = None
-    """Another set that the cluster reports for the site, although the site did not accept it."""
+    proxy_sets: list[ProxySetInfo] = []
+    """The cluster's sets, by number. Records of releases before 0.5.0 lack them."""
+    lost_sets: list[ProxySetInfo] = []
+    """Those that this state directory has seen, and the cluster no longer has."""
     has_lost_history: bool = False
-    """Whether the cluster may have lost an acceptance that this state directory never saw."""
-    may_have_lost_acceptance: bool = False
-    """Whether, besides, that history had a later set, and the site has selected none since."""
 
-    def list_warnings(self) -> list[str]:
-        if self.proxy_set.successor is None or self.site is None:
+    @property
+    def round_set_id(self) -> str:
+        return self.current_id or self.proxy_set.id
+
+    @property
+    def newest_set_id(self) -> str:
+        return self.proxy_set.successor or self.proxy_set.id
+
+    def list_likely_set_ids(self) -> list[str]:
+        """Return the sets that a site scores as a rule, its last one first."""
+        return list(dict.fromkeys([self.proxy_set.id, self.newest_set_id, self.round_set_id]))
+
+    def list_known_set_ids(self) -> list[str]:
+        """Return the likely sets, and then the others, the latest first."""
+        set_ids = [each.id for each in reversed(self.proxy_sets + self.lost_sets)]
+        return list(dict.fromkeys(self.list_likely_set_ids() + set_ids))
+
+    def is_later_set(self, proxy_set_id: str) -> bool:
+        """Whether the cluster has the set only for a round after the open one."""
+        later_sets = takewhile(lambda each: each.id != self.round_set_id, self.proxy_sets[::-1])
+        return any(each.id == proxy_set_id for each in later_sets)
+
+    def list_warnings(self, used_set_id: str) -> list[str]:
+        if used_set_id == self.newest_set_id or self.site is None:
             return []
         return [
-            "The cluster has a new proxy set. This site's uploads and teachers keep the order of "
-            "the set that it accepted, so it abstains on what is new. Score `petrel proxy-set "
-            "export --newest`, and then run `petrel proxy-set accept`."
+            "The cluster has a new proxy set, and this site abstains on what it adds. Score "
+            "`petrel proxy-set export --newest`, and upload with "
+            f"`--proxy-set-id {self.newest_set_id}`."
         ]
 
-    def require_certain_order(self) -> None:
-        if conflict := self.describe_conflict():
-            raise ArrayOrderError(conflict)
-
-    def describe_conflict(self) -> str | None:
-        if self.conflicting_id is None:
+    def describe_ambiguity(self) -> str | None:
+        """Return why an array must name its set, or None if only one set can exist."""
+        if len(self.list_known_set_ids()) > 1 or self.proxy_set.number:
+            cause = "the cluster has had several proxy sets"
+        elif self.has_lost_history:
+            cause = "a restore or a fork may have lost a proxy set"
+        else:
             return None
+        return f"an array has no image IDs, and {cause}. {self._describe_remedy()}"
+
+    def describe_column_ambiguity(self, proxy_set_id: str, findings: list[str]) -> str | None:
+        """Return None if each column of the set has the finding that it had in all earlier sets."""
+        earlier_sets = takewhile(lambda each: each.id != proxy_set_id, self.proxy_sets)
+        if all(
+            each.findings[: len(findings)] == findings[: len(each.findings)]
+            for each in [*earlier_sets, *self.lost_sets]
+        ):
+            return None
+        return f"the proxy sets have their findings in different columns. {self._describe_remedy()}"
+
+    def _describe_remedy(self) -> str:
         return (
-            "the order of this site's arrays is uncertain: this state directory has used proxy "
-            f"set {self.proxy_set.id}, but the site's enrolment now has {self.conflicting_id}, "
-            "which it never accepted. `petrel proxy-set export --id ID` lists each set's rows; "
-            "select the one that the site scores with `petrel proxy-set accept --id ID`"
+            f"Name the set whose order the program uses: {NAMING_REMEDY}. "
+            "`petrel proxy-set list` shows the IDs"
         )
 
 
-def merge_enrolments(stored: Enrolment | None, reported: Enrolment) -> Enrolment:
-    """Return the cluster's answer, with the stored order unless an acceptance has replaced it."""
-    if stored is None or stored.site is None or reported.site is None:
+def add_lost_sets(reported: Enrolment, stored: Enrolment | None) -> Enrolment:
+    """Return the cluster's answer, with the sets that only the stored record has."""
+    if stored is None:
         return reported
-    reported_order = reported.order or _infer_acceptance(reported.proxy_set)
-    is_same_set = stored.proxy_set.id == reported.proxy_set.id
-    order = stored.order
-    if order is None and not is_same_set and stored.proxy_set.number > reported.proxy_set.number:
-        order = _infer_acceptance(stored.proxy_set)
-    is_lost = order is not None and order.supersedes(reported_order)
-    if is_same_set:
-        return replace(reported, order=order) if is_lost else reported
-    if not is_lost and reported_order.is_accepted:
-        return reported
-    newest_id = reported.proxy_set.successor or reported.proxy_set.id
-    current_id = reported.current_id or reported.proxy_set.id
-    kept = stored.proxy_set
-    return replace(
-        reported,
-        proxy_set=replace(kept, successor=None if newest_id == kept.id else newest_id),
-        current_id=None if current_id == kept.id else current_id,
-        order=order,
-        may_have_lost_acceptance=False,
-        conflicting_id=None if is_lost else reported.proxy_set.id,
-    )
-
-
-def _infer_acceptance(proxy_set: ProxySetInfo) -> ArrayOrder:
-    """Without a timestamp, the set's number orders acceptances, as in the cluster's migration."""
-    return ArrayOrder(proxy_set.id, is_accepted=True, timestamp=proxy_set.number)
-
-
-def indicates_other_order(
-    accepted: Sequence[FindingComparison], other: Sequence[FindingComparison]
-) -> bool:
-    """Whether a column agrees with the teacher only in the other order, and none the reverse."""
-    pairs = [
-        (first, second)
-        for first, second in zip(accepted, other, strict=True)
-        if "not_compared" not in (first.verdict, second.verdict)
-        and (first.verdict == "agrees") != (second.verdict == "agrees")
-    ]
-    return all(second.verdict == "agrees" for _, second in pairs) and any(
-        (second.correlation or 0) >= MIN_ORDER_CORRELATION for _, second in pairs
-    )
-
-
-def check_default_acceptance(
-    enrolment: Enrolment, newest: ProxySetInfo, exported_id: str | None
-) -> None:
-    """Raise ArrayOrderError if an acceptance without an ID could mean another set than `newest`.
-
-    `exported_id` is the set that this state directory last returned as the newest, unless it has
-    accepted one since.
-    """
-    accepted = enrolment.proxy_set
-    if exported_id == newest.id:
-        return
-    enrolment.require_certain_order()
-    if exported_id is not None:
-        cause = f"the proxy set has changed since this site exported {exported_id}"
-    elif newest.number > accepted.number + 1:
-        cause = (
-            f"the proxy set has changed {newest.number - accepted.number} times since this "
-            "site's, and the newest was not exported with this state directory"
-        )
-    else:
-        return
-    raise ArrayOrderError(
-        f"{cause}, so nothing was accepted. Score `petrel proxy-set export --newest` and repeat "
-        "the command, or name the set that the site scored with `petrel proxy-set accept --id ID`"
-    )
+    seen = {each.id: each for each in [*stored.lost_sets, *stored.proxy_sets, stored.proxy_set]}
+    set_ids = reported.list_known_set_ids()
+    return replace(reported, lost_sets=[each for each in seen.values() if each.id not in set_ids])

@@ -56,7 +56,11 @@ class OutcomeUnknownError(PetrelError):
 
 
 class ArrayOrderError(PetrelError):
-    """It is not certain which proxy set's order the site's arrays have, or are meant to have."""
+    """An array of labels could have the order of several proxy sets, and none was named."""
+
+
+class UnknownProxySetError(PetrelError, LookupError):
+    """Neither the cluster nor the state directory has a proxy set with that ID."""
 
 
 class SiteDepartedError(PetrelError):

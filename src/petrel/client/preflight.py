@@ -4,13 +4,17 @@ import json
 import socket
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from petrel.client.endpoint import Endpoint, run_in_background
 from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import ProblemError
+from petrel.client.images.directory import ProxyImages
+from petrel.client.images.fetch import list_newest_image_ids
+from petrel.client.images.readiness import check_presence, describe_budget, find_image_directory
+from petrel.client.network.endpoint import Endpoint, run_in_background
 from petrel.client.proxy_set import load_proxy_set
 from petrel.client.site import Client
 from petrel.protocol.errors import ErrorCode, PetrelError
@@ -28,7 +32,7 @@ class CheckResult(msgspec.Struct, frozen=True, omit_defaults=True):
     endpoint: str | None = None
 
 
-def run_preflight(client: Client) -> list[CheckResult]:
+def run_preflight(client: Client, image_directory: Path | None = None) -> list[CheckResult]:
     endpoints = sorted(client.transport.endpoints, key=lambda endpoint: endpoint.url)
     pending = [run_in_background(_build_endpoint_check(endpoint)) for endpoint in endpoints]
     results = [result for future in pending for result in future.result()]
@@ -42,7 +46,28 @@ def run_preflight(client: Client) -> list[CheckResult]:
         msgspec.structs.replace(result, status="warning") if result.status == "failed" else result
         for result in results
     ]
-    return [*results, *_run_checks(_get_site_checks(client))]
+    results += _run_checks(_get_site_checks(client))
+    if results[-1].status != "failed":
+        results += _check_images(client, image_directory or find_image_directory(client))
+    return results
+
+
+def _check_images(client: Client, directory: Path | None) -> Iterator[CheckResult]:
+    images = ProxyImages(directory or Path.cwd())
+    try:
+        signed, image_ids = (
+            images.find_signed_index(client.transport),
+            list_newest_image_ids(client),
+        )
+        yield CheckResult("budget", "ok", describe_budget(signed, len(image_ids), images.path))
+        if directory is None:
+            remedy = "run `petrel proxy-set fetch DIRECTORY`, or " if signed else ""
+            yield CheckResult("images", "warning", f"not checked; {remedy}pass --proxy-images")
+        else:
+            images.refresh_index(client)
+            yield CheckResult("images", "ok", check_presence(images, image_ids))
+    except (PetrelError, OSError) as error:
+        yield CheckResult("images", "failed", str(error))
 
 
 def _run_checks(
@@ -100,6 +125,8 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
     def describe_site() -> str:
         site = client.get_site()
         check_not_departed(transport)
+        if site.is_download_only:
+            return f"{site.site}, download-only"
         return f"{site.site}, approved for {len(site.findings)} findings"
 
     def write_state() -> str:
@@ -109,8 +136,10 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
     def verify_proxy_set() -> str:
         info = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
         load_proxy_set(info, transport, client.state)
-        accepted = client.get_proxy_set()  # It warns of a set that the site has not accepted.
-        return f"{accepted.image_count} images x {len(accepted.findings)} findings, verified"
+        scored = client.get_proxy_set()  # It warns of a newer set.
+        summary = f"{scored.image_count} images x {len(scored.findings)} findings, verified"
+        ambiguity = None if client.proxy_set_id else client.get_enrolment().describe_ambiguity()
+        return f"{summary}\nNote: {ambiguity}" if ambiguity else summary
 
     def describe_round() -> str:
         current = client.get_current_round()

@@ -2,7 +2,7 @@
 
 import csv
 import io
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import repeat
@@ -12,15 +12,22 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.client.download import download_file
-from petrel.client.errors import ArrayOrderError, UnknownImageError
+from petrel.client.errors import (
+    ArrayOrderError,
+    ProblemError,
+    UnknownImageError,
+    UnknownProxySetError,
+)
+from petrel.client.network.download import download_file
+from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
-from petrel.client.transport import Transport
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
 
-ORDER_SAMPLE_COUNT = 64
+ReturnedIdLists = dict[str, tuple[list[str], Sequence[str]]]
+"""By set ID, the caller's list and its original. They share their strings, so a comparison of the
+two reads only pointers."""
 
 
 class CopiedList:
@@ -56,33 +63,27 @@ class ProxySet:
         return self.image_count, len(self.findings)
 
     @cached_property
-    def ordered_image_ids(self) -> tuple[str, ...]:
-        """The SDK reads these, because a caller can change `image_ids`."""
-        return tuple(self.image_id_file.decode().split("\n")[:-1])
+    def ordered_image_ids(self) -> Sequence[str]:
+        """For the SDK's own use, because a caller can change `image_ids`."""
+        return self.image_id_file.decode().split("\n")[:-1]
 
     @cached_property
     def image_ids(self) -> list[str]:
         """A plain list, which `torch.load` requires. A copy per access would cost O(n)."""
-        return self._returned_lists.setdefault(self.id, list(self.ordered_image_ids))
+        lists = list(self.ordered_image_ids), self.ordered_image_ids
+        return self._returned_lists.setdefault(self.id, lists)[0]
 
     @cached_property
-    def _returned_lists(self) -> dict[str, list[str]]:
+    def _returned_lists(self) -> ReturnedIdLists:
         return {}
 
-    def share_image_ids(self, returned_lists: dict[str, list[str]]) -> None:
-        """Keep `image_ids` in `returned_lists`, by set ID, so all instances detect its change."""
+    def share_image_ids(self, returned_lists: ReturnedIdLists) -> None:
+        """Keep `image_ids` in `returned_lists`, so that all instances detect its change."""
         vars(self)["_returned_lists"] = returned_lists
 
-    def require_unchanged_image_ids(self, *, is_sampled: bool = False) -> None:
-        """Raise ArrayOrderError unless `image_ids` has the order of arrays.
-
-        With `is_sampled`, it takes constant time, and can miss a change of a few IDs.
-        """
-        if (image_ids := self._returned_lists.get(self.id)) is None:
-            return
-        expected = self.ordered_image_ids
-        step = max(1, len(expected) // ORDER_SAMPLE_COUNT) if is_sampled else 1
-        if len(image_ids) != len(expected) or tuple(image_ids[::step]) != expected[::step]:
+    def require_unchanged_image_ids(self) -> None:
+        """Raise ArrayOrderError unless `image_ids` has the order of arrays."""
+        if (lists := self._returned_lists.get(self.id)) and lists[0] != lists[1]:
             raise ArrayOrderError(
                 "the list image_ids was changed in place, so it no longer has the order of arrays; "
                 "shuffle, sort or edit a copy, such as list(teacher.image_ids)"
@@ -136,7 +137,15 @@ def fetch_proxy_set_info(transport: Transport, proxy_set_id: str | None = None) 
         if (proxy_set_id := current.successor) is None:
             return current
     path = f"/v1/proxy-sets/{quote(proxy_set_id, '')}"
-    if (info := transport.send_request("GET", path).decode(ProxySetInfo)).id != proxy_set_id:
+    try:
+        info = transport.send_request("GET", path).decode(ProxySetInfo)
+    except ProblemError as error:
+        if error.status != 404:
+            raise
+        raise UnknownProxySetError(
+            f"the cluster has no proxy set {proxy_set_id!r}; `petrel proxy-set list` shows the IDs"
+        ) from error
+    if info.id != proxy_set_id:
         raise VerificationError(f"got proxy set {info.id}; expected {proxy_set_id}")
     return info
 

@@ -7,29 +7,32 @@ import re
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import Any, Self
 
 from msgspec.structs import replace
 
-from petrel.client.download import ProgressCallback, ignore_progress
+from petrel.client.array_order import Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
+    PredictionError,
     ProblemError,
     TransportError,
 )
-from petrel.client.history import HistoryChecker
-from petrel.client.paths import expand_home
+from petrel.client.network.download import ProgressCallback, ignore_progress
+from petrel.client.network.transport import Transport
+from petrel.client.paths import parse_path
 from petrel.client.predictions import InputScale, ReadOptions
+from petrel.client.predictions.validation import ValidationReport
 from petrel.client.proxy_set import ProxySet
-from petrel.client.receipts import look_up_receipt
 from petrel.client.site_report import fetch_report
 from petrel.client.state import StateDirectory
-from petrel.client.submission import Submitter
-from petrel.client.teacher import Teacher
-from petrel.client.teacher_reader import PollCallback, TeacherReader
-from petrel.client.transport import Transport
-from petrel.client.validation import ValidationReport
+from petrel.client.task_selection import select_task
+from petrel.client.teachers.history import HistoryChecker
+from petrel.client.teachers.reader import PollCallback, TeacherOptions, TeacherReader
+from petrel.client.teachers.teacher import Teacher
+from petrel.client.uploads.receipts import look_up_receipt
+from petrel.client.uploads.source import PredictionSource
+from petrel.client.uploads.submission import Submitter
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo, SiteInfo
@@ -39,6 +42,7 @@ from petrel.protocol.site_report import SiteReport
 StrPath = str | os.PathLike[str]
 
 DEFAULT_RETRY_SECONDS = 60.0
+PROXY_SET_VARIABLE = "PETREL_PROXY_SET_ID"
 PUBLIC_KEY = re.compile("[0-9a-fA-F]{64}")
 
 logger = logging.getLogger(__name__)
@@ -48,7 +52,11 @@ class Client:
     """One site's connection to a cluster. Use one instance per thread.
 
     A call fails once it has made no progress on any endpoint for `retry_seconds`. `ca_file` is
-    trusted in addition to the cluster's CA. `state_directory` must outlive the job.
+    trusted in addition to the cluster's CA. `state_directory` must outlive the job. Every call
+    applies to `task`, which is by default PETREL_TASK, or else the task `default`.
+
+    `proxy_set_id` names the set whose order the caller's arrays have; each call can override it.
+    Arrays need it, in both directions, once the cluster has had several sets, a restore or a fork.
     """
 
     def __init__(
@@ -58,16 +66,21 @@ class Client:
         state_directory: StrPath | None = None,
         ca_file: StrPath | None = None,
         retry_seconds: float = DEFAULT_RETRY_SECONDS,
+        proxy_set_id: str | None = None,
+        task: str | None = None,
     ) -> None:
         public_keys = credentials.signing_public_keys
         if not public_keys or not all(map(PUBLIC_KEY.fullmatch, public_keys)):
             raise CredentialsError("signing_public_keys must list keys of 64 hexadecimal digits")
-        self.state = StateDirectory(Path(state_directory) if state_directory else None)
+        self.proxy_set_id = proxy_set_id or os.environ.get(PROXY_SET_VARIABLE) or None
+        self.task = select_task(task)
+        self.state = StateDirectory(state_directory, self.task)
         self.transport = Transport(
             credentials,
             retry_seconds=retry_seconds,
-            ca_file=expand_home(ca_file) if ca_file else None,
+            ca_file=parse_path(ca_file, "ca_file") if ca_file else None,
             state=self.state,
+            task=self.task,
         )
         self._verifier = self.transport.verifier
         self._enrolments = EnrolmentReader(self.transport, self.state, credentials.token)
@@ -85,12 +98,16 @@ class Client:
         state_directory: StrPath | None = None,
         ca_file: StrPath | None = None,
         retry_seconds: float = DEFAULT_RETRY_SECONDS,
+        proxy_set_id: str | None = None,
+        task: str | None = None,
     ) -> Self:
         return cls(
-            read_credentials(expand_home(path)),
+            read_credentials(parse_path(path)),
             state_directory=state_directory,
             ca_file=ca_file,
             retry_seconds=retry_seconds,
+            proxy_set_id=proxy_set_id,
+            task=task,
         )
 
     def __enter__(self) -> Self:
@@ -109,43 +126,26 @@ class Client:
     def get_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
         """Return the image IDs and findings of a set. With its ID, a cached one works offline.
 
-        By default it is the set that the site last accepted, whose order its arrays have. That
-        needs the cluster, because another of the site's machines may have accepted a set.
+        Unless a set is named, it is the one that the site last scored, or was enrolled with.
         """
-        if proxy_set_id is not None:
-            proxy_set = self._enrolments.load_set(proxy_set_id)
-            self._submitter.seen_set_ids.add(proxy_set.id)
-            return proxy_set
-        enrolment = self._enrolments.confirm_enrolment()
-        for warning in enrolment.list_warnings():
-            logger.warning("%s", warning)
-        proxy_set = self._enrolments.load_accepted_set(enrolment)
-        self._submitter.returned_set_id = proxy_set.id
-        return proxy_set
+        if not (proxy_set_id := proxy_set_id or self.proxy_set_id):
+            enrolment = self.get_enrolment()
+            for warning in enrolment.list_warnings(proxy_set_id := enrolment.proxy_set.id):
+                logger.warning("%s", warning)
+        return self._enrolments.load_set(proxy_set_id)
 
     def get_newest_proxy_set(self) -> ProxySet:
-        """Return the set of the next round, which the site may not have accepted yet."""
-        newest = self._enrolments.export_newest_set()
-        if not self._submitter.exported_set_ids and (stored := self._enrolments.read_stored()):
-            self._submitter.exported_set_ids = (newest.id, stored.proxy_set.id)
-        return newest
+        """Return the set of the next round."""
+        return self._enrolments.load_set(self.get_enrolment().newest_set_id)
+
+    def get_enrolment(self) -> Enrolment:
+        """Describe the cluster's proxy sets, those that it has lost, and the site's last one."""
+        return self._enrolments.refresh_enrolment()
 
     def get_proxy_set_description(self) -> ProxySetDescription:
         """Return the operator's text on the images and findings. Its fields may be empty."""
         response = self.transport.send_request("GET", "/v1/proxy-set/description")
         return response.decode(ProxySetDescription)
-
-    def accept_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
-        """Give all later uploads and teachers of this site the order of a later set.
-
-        Pass the `id` of the set that the site scored. The default is the newest set, or
-        ArrayOrderError if the site may have scored another. Raises ProblemError for an unknown
-        set, or for one before the accepted set.
-        """
-        enrolment = self._enrolments.accept_proxy_set(proxy_set_id)
-        proxy_set = self._enrolments.load_accepted_set(enrolment)
-        self._submitter.returned_set_id = proxy_set.id
-        return proxy_set
 
     def get_current_round(self) -> RoundInfo:
         """Return the round that accepts uploads, with a verified signature."""
@@ -155,7 +155,9 @@ class Client:
     def get_receipt(self, round_number: int) -> Receipt | None:
         """Return the site's verified receipt. None is final only once the round is closed."""
         send_get = partial(self.transport.send_request, "GET")
-        return look_up_receipt(send_get, round_number, self._verifier).receipt
+        if (receipt := look_up_receipt(send_get, round_number, self._verifier).receipt) is None:
+            self._history.warn_of_lost_receipt()
+        return receipt
 
     def get_report(self, round_count: int = 24) -> SiteReport:
         """Return the site's lasting problems, and its verified receipts of the last rounds."""
@@ -182,6 +184,7 @@ class Client:
         self,
         predictions: Any,
         *,
+        proxy_set_id: str | None = None,
         columns: Mapping[str, str] | None = None,
         ignored_columns: Collection[str] = (),
         id_column: str | None = None,
@@ -208,8 +211,7 @@ class Client:
         """
         options = ReadOptions(columns or {}, ignored_columns, id_column, input_scale, allow_partial)
         return self._submitter.upload_predictions(
-            predictions,
-            options,
+            self._create_source(predictions, options, proxy_set_id),
             round_number,
             wait_seconds,
             should_validate,
@@ -217,12 +219,24 @@ class Client:
             on_receipt,
         )
 
-    def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
+    def validate_predictions(
+        self, predictions: Any, *, proxy_set_id: str | None = None, **options: Any
+    ) -> ValidationReport:
         """Check predictions locally, with the reader options of `upload_predictions`.
 
         Offline, the cached proxy set and teacher are used.
         """
-        return self._submitter.validate_predictions(predictions, **options)
+        try:
+            source = self._create_source(predictions, ReadOptions(**options), proxy_set_id)
+            return self._submitter.validate_predictions(source)
+        except PredictionError as error:
+            return ValidationReport(False, [str(error)], [], None, [])
+
+    def _create_source(
+        self, predictions: Any, options: ReadOptions, proxy_set_id: str | None
+    ) -> PredictionSource:
+        set_id = proxy_set_id or self.proxy_set_id
+        return PredictionSource(predictions, options, set_id, self._enrolments)
 
     def get_latest_manifest(self) -> Manifest | None:
         """Like `get_latest_teacher`, but return only the manifest, with its retractions."""
@@ -235,38 +249,52 @@ class Client:
         """
         return self._history.is_version_lost(manifest)
 
-    def get_cached_teacher(self, *, include_provisional: bool = False) -> Teacher | None:
+    def get_cached_teacher(
+        self, *, proxy_set_id: str | None = None, include_provisional: bool = False
+    ) -> Teacher | None:
         """Return the newest complete download, unless it is known to be retracted or lost.
 
         It needs no connection, unless provisional labels are requested and were not cached.
         """
-        teacher = self._teachers.get_cached_teacher(include_provisional)
+        options = TeacherOptions(proxy_set_id or self.proxy_set_id, include_provisional)
+        teacher = self._teachers.get_cached_teacher(options)
         return self._deliver_teacher(teacher) if teacher else None
 
     def get_latest_teacher(
-        self, *, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
+        self,
+        *,
+        proxy_set_id: str | None = None,
+        include_provisional: bool = False,
+        on_progress: ProgressCallback = ignore_progress,
     ) -> Teacher | None:
         """Return the latest version, never older than one seen, or None before the first.
 
         Raises HistoryForkError if the cluster has lost the newest version that this site saw.
         """
-        teacher = self._teachers.get_latest_teacher(include_provisional, on_progress)
+        options = TeacherOptions(
+            proxy_set_id or self.proxy_set_id, include_provisional, on_progress
+        )
+        teacher = self._teachers.get_latest_teacher(options)
         return self._deliver_teacher(teacher) if teacher else None
 
     def get_teacher(
         self,
         version: int,
         *,
+        proxy_set_id: str | None = None,
         include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
     ) -> Teacher:
         """Return exactly this version, also an old one. Its `retraction` says if it is unusable.
 
-        It has its own proxy set, whichever the site has accepted.
+        Unless a set is named, it has its own.
 
         Raises ProblemError if it was never published, or is pruned.
         """
-        teacher = self._teachers.get_teacher(version, include_provisional, on_progress)
+        options = TeacherOptions(
+            proxy_set_id or self.proxy_set_id, include_provisional, on_progress
+        )
+        teacher = self._teachers.get_teacher(version, options)
         return self._deliver_teacher(teacher)
 
     def wait_for_teacher(
@@ -274,6 +302,7 @@ class Client:
         round_number: int,
         timeout: float | None = None,
         *,
+        proxy_set_id: str | None = None,
         include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
         on_poll: PollCallback = lambda _: None,
@@ -288,12 +317,12 @@ class Client:
         the result marks them. `on_poll` gets the cluster's latest manifest, or None, after each
         answer that does not end the wait. It may raise to end it.
         """
-        teacher = self._teachers.wait_for_teacher(
-            round_number, timeout, include_provisional, on_progress, on_poll
+        options = TeacherOptions(
+            proxy_set_id or self.proxy_set_id, include_provisional, on_progress
         )
+        teacher = self._teachers.wait_for_teacher(round_number, timeout, options, on_poll)
         return self._deliver_teacher(teacher)
 
     def _deliver_teacher(self, teacher: Teacher) -> Teacher:
-        self._submitter.seen_set_ids.add(teacher.proxy_set.id)
         self._history.record_delivery(teacher.manifest)
         return teacher

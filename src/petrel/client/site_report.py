@@ -5,7 +5,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from petrel.client.transport import Transport
+from petrel.client.network.transport import Transport
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Receipt
 from petrel.protocol.site_report import MAX_REPORTED_ROUND_COUNT, SiteReport, UploadProblem

@@ -3,6 +3,7 @@
     v1/tokens/<token hash>.json                 the site and proxy set last reported for a token
     v1/signing-keys/<CA hash>.json              the successors of the credentials' signing key
     v1/endpoints/<authority hash>.json          the newest endpoint list, once nodes have changed
+    v1/receipts/<CA and site hash>.json         the site's last receipt; `.lost` marks a lost one
     v1/proxy-sets/<id>                          cached image IDs
     v1/proxy-sets/<id>.json                     the set's description
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
@@ -11,7 +12,7 @@
     v1/clusters/<id>/provisional                the cached provisional labels
     v1/clusters/<id>/lost/<signature hash>      an empty file for each version known to be lost
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
-    v1/clusters/<id>/sites/<site>/              its array order, last export, teacher and warnings
+    v1/clusters/<id>/sites/<site>/              its known proxy sets, last teacher and warnings
     v1/clusters/<id>/delivered.json             the last teacher of a site that has no such record
 
 Records are synced and replaced atomically. Caches are verified on use, so they are not synced.
@@ -31,11 +32,12 @@ import msgspec
 import platformdirs
 
 from petrel.client.errors import StateError
-from petrel.client.paths import expand_home
+from petrel.client.paths import parse_path
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.directories import create_directory, sync_directory
 from petrel.files.locks import LockTimeoutError, lock_file
-from petrel.protocol.messages import Manifest, ProxySetInfo, SiteInfo
+from petrel.protocol.messages import Manifest, SiteInfo
+from petrel.protocol.tasks import DEFAULT_TASK, check_task_name, get_task_directory
 
 T = TypeVar("T")
 
@@ -64,27 +66,28 @@ def delete_old_temporary_files(directory: Path) -> None:
 
 
 class StateDirectory:
-    """Any number of processes, sites and clusters may share one directory."""
+    """Any number of processes, sites, tasks and clusters may share one directory."""
 
-    def __init__(self, directory: Path | None = None) -> None:
+    def __init__(
+        self, directory: str | os.PathLike[str] | None = None, task: str = DEFAULT_TASK
+    ) -> None:
         default = os.environ.get(STATE_DIRECTORY_VARIABLE) or platformdirs.user_state_dir("petrel")
-        self.root = expand_home(directory or default).absolute() / FORMAT_VERSION
+        self.root = parse_path(directory or default, "state_directory").absolute() / FORMAT_VERSION
         # Releases before 0.4.0 did not expand `~`, and their directory may have pending uploads.
         literal_root = Path(directory or default).absolute() / FORMAT_VERSION
         if literal_root != self.root and literal_root.is_dir():
             logger.warning("Using %s; move it to %s.", literal_root.parent, self.root.parent)
             self.root = literal_root
+        self.shared_root, self.root = (
+            self.root,
+            get_task_directory(self.root, check_task_name(task)),
+        )
 
     def get_token_path(self, token: str) -> Path:
         return self.root / "tokens" / f"{_hash_name(token)}.json"
 
-    def list_token_paths(self) -> list[Path]:
-        """Return the tokens' records, the most recently written first."""
-        with self._translate_errors():
-            return sorted(self.root.glob("tokens/*.json"), key=lambda path: -path.stat().st_mtime)
-
     def get_endpoint_list_path(self, ca_certificate: str) -> Path:
-        return self.root / "endpoints" / f"{_hash_name(ca_certificate)}.json"
+        return self.shared_root / "endpoints" / f"{_hash_name(ca_certificate)}.json"
 
     def get_proxy_set_path(self, proxy_set_id: str) -> Path:
         return self.root / "proxy-sets" / _hash_name(proxy_set_id)
@@ -92,17 +95,11 @@ class StateDirectory:
     def get_proxy_set_info_path(self, proxy_set_id: str) -> Path:
         return self.get_proxy_set_path(proxy_set_id).with_suffix(".json")
 
-    def list_proxy_set_ids(self) -> list[str]:
-        """Return the sets that have a stored description."""
-        paths = sorted(self.root.glob("proxy-sets/*.json"))
-        return [info.id for path in paths if (info := self.read_record(path, ProxySetInfo))]
-
-    def has_undescribed_proxy_set(self) -> bool:
-        paths = self.root.glob("proxy-sets/[!.]*")
-        return not all(path.with_suffix(".json").exists() for path in paths)
-
     def get_site_directory(self, cluster_id: str, site_name: str) -> Path:
         return self._get_cluster_directory(cluster_id) / "sites" / _hash_name(site_name)
+
+    def get_receipt_path(self, ca_certificate: str, site_name: str) -> Path:
+        return self.root / "receipts" / f"{_hash_name(ca_certificate + site_name)}.json"
 
     def get_signing_keys_path(self, ca_certificate: str) -> Path:
         return self.root / "signing-keys" / f"{_hash_name(ca_certificate)}.json"

@@ -1,7 +1,6 @@
 """Verifying the cluster's signatures across rotations of its signing key."""
 
 from collections.abc import Callable
-from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -10,9 +9,10 @@ from petrel.client.state import StateDirectory
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, RoundInfo
-from petrel.protocol.node_messages import EndpointList
-from petrel.protocol.signatures import Signed, decode_document, decode_signed
+from petrel.protocol.operator.nodes import EndpointList
+from petrel.protocol.signatures import Signed, decode_document, decode_signed, find_signing_round
 from petrel.protocol.signing_keys import SigningKey, is_endorsed, select_public_keys
+from petrel.protocol.tasks import DEFAULT_TASK
 
 
 class _KnownKeys(msgspec.Struct, frozen=True):
@@ -34,7 +34,9 @@ class DocumentVerifier:
         fetch_successors: Callable[[float | None], list[SigningKey]],
         state: StateDirectory | None,
         present_key: Callable[[SigningKey], None] = lambda _: None,
+        task: str = DEFAULT_TASK,
     ) -> None:
+        self._task = task
         self._credentials = credentials
         self._fetch_successors = fetch_successors
         self._state = state
@@ -65,6 +67,13 @@ class DocumentVerifier:
         self, body: bytes, document_type: type[Signed], retry_seconds: float | None
     ) -> Signed:
         document = decode_document(body, document_type)
+        if isinstance(document, EndpointList):
+            if self._task != DEFAULT_TASK:
+                return self._create_cluster_verifier(document).verify_document(body, document_type)
+        elif document.task != self._task:
+            raise VerificationError(
+                f"the document's task is {document.task!r}; expected {self._task!r}"
+            )
         if (round_number := self._find_signing_round(body, document)) is None:
             self.add_successors(self._fetch_successors(retry_seconds))
             round_number = self._find_signing_round(body, document)
@@ -80,6 +89,17 @@ class DocumentVerifier:
         self._store_keys(_record_use(document, known))
         return document
 
+    def _create_cluster_verifier(self, endpoint_list: EndpointList) -> "DocumentVerifier":
+        """The keys of the default task sign the endpoint list, which contains them."""
+        state = StateDirectory(self._state.shared_root.parent) if self._state else None
+        verifier = DocumentVerifier(self._credentials, lambda _: [], state)
+        verifier.add_successors(endpoint_list.signing_keys)
+        known_keys = {key.public_key for key in verifier.list_successors()}
+        newest = max(self.list_successors(), key=lambda key: key.first_round, default=None)
+        if newest and newest.public_key not in known_keys:
+            raise VerificationError("a retired key signed this EndpointList")
+        return verifier
+
     def add_successors(self, served: list[SigningKey]) -> None:
         """Keep those that the cluster's authority has endorsed."""
         known = self._load_keys()
@@ -88,30 +108,19 @@ class DocumentVerifier:
         if added and any(key not in served for key in known.successors):
             self.present_known_keys()
 
-    def _find_signing_round(self, body: bytes, document: Signed) -> int | None:
-        """Return a round whose key signed the document.
+    def list_successors(self) -> list[SigningKey]:
+        return self._load_keys().successors
 
-        That is its own, except that a later key signs a retraction which follows a restore.
-        """
-        rounds = [document.round]
-        if isinstance(document, Manifest) and document.find_retraction(
-            document.parent_version or 0
-        ):
-            first_rounds = (key.first_round for key in self._load_keys().successors)
-            rounds += sorted(
-                (first for first in first_rounds if first > document.round), reverse=True
-            )
-        for round_number in rounds:
-            with suppress(VerificationError):
-                decode_signed(body, type(document), self._select_keys(round_number))
-                return round_number
-        return None
+    def _find_signing_round(self, body: bytes, document: Signed) -> int | None:
+        first_keys = self._credentials.list_first_keys(self._task)
+        return find_signing_round(body, document, first_keys, self.list_successors())
 
     def _select_keys(self, round_number: int) -> list[str]:
-        first_keys, successors = self._credentials.signing_public_keys, self._load_keys().successors
-        return list(select_public_keys(first_keys, successors, round_number))
+        first_keys = self._credentials.list_first_keys(self._task)
+        return list(select_public_keys(first_keys, self.list_successors(), round_number))
 
     def _select_endorsed(self, keys: list[SigningKey]) -> list[SigningKey]:
+        keys = [key for key in keys if key.task == self._task]
         return [key for key in keys if is_endorsed(key, self._credentials.ca_certificate)]
 
     def _load_keys(self) -> _KnownKeys:

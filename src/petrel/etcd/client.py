@@ -29,7 +29,9 @@ METHODS_RETRIED_AFTER_ELECTION = {"kv/txn", "kv/range", "kv/deleterange"}
 # A leader drops a ReadIndex request that precedes its first commit. The member that sent it then
 # blocks every linearizable range request for 7 s, so after a failure reads go through the log.
 READ_INDEX_STALL_SECONDS = 8.0
-RANGE_PAGE_SIZE = 256
+RANGE_PAGE_SIZE = 2048
+MEMBER_NAME_PREFIX = "node"
+"""The node's index follows it."""
 # The name in every node's certificate that stands for its loopback addresses.
 LOCAL_HOSTNAME = "localhost"
 # A watch response is one line, and aiohttp limits a line to twice its read buffer.
@@ -43,6 +45,13 @@ class KeyChange:
     key: str
     value: bytes | None
     revision: int
+
+
+class Leadership(msgspec.Struct, frozen=True, array_like=True):
+    cluster_id: str
+    term: int
+    member_id: str
+    node_index: int
 
 
 def encode_key(key: str) -> str:
@@ -92,6 +101,7 @@ class EtcdClient:
         self._has_safe_read_index: bool | None = None
         """None after each failure, since the member may restart with another executable."""
         self._read_index_blocked_until = 0.0
+        self._member_names: dict[str, str] = {}
         self._session = create_session(ssl_context)
         self._terms = TermWatcher(self._fetch_term)
 
@@ -118,6 +128,19 @@ class EtcdClient:
     async def _fetch_term(self) -> int:
         """Raises EtcdError while the member has no leader."""
         return int((await self._send_request("maintenance/status", {}))["raftTerm"])
+
+    async def fetch_leadership(self) -> Leadership:
+        """Return the leader that the member follows, without contacting it; raise EtcdError."""
+        status = await self._send_request("maintenance/status", {})
+        if (leader_id := status.get("leader", "")) not in self._member_names:
+            members = (await self._send_request("cluster/member/list", {})).get("members", [])
+            self._member_names = {each["ID"]: each["name"] for each in members if "name" in each}
+        index = self._member_names.get(leader_id, "").removeprefix(MEMBER_NAME_PREFIX)
+        if not index.isdecimal():
+            self._member_names = {}
+            raise EtcdError(f"etcd's leader {leader_id!r} has not published its name")
+        cluster_id = status["header"]["cluster_id"]
+        return Leadership(cluster_id, int(status["raftTerm"]), leader_id, int(index))
 
     async def _confirm_sync(self, header: dict[str, str]) -> None:
         """Return once the log is synced up to the response of `header`; raise EtcdError.
@@ -216,11 +239,13 @@ class EtcdClient:
         self, prefix: str, revision: int
     ) -> AsyncGenerator[list[KeyChange], None]:
         """Yield the changes after `revision`, in whole revisions, until EtcdError is raised."""
-        request = {"create_request": {**encode_prefix(prefix), "start_revision": revision + 1}}
+        # A lagging watch gets up to 1,000 revisions at once, and the gateway passes only 4 MiB.
+        request = {**encode_prefix(prefix), "start_revision": revision + 1, "fragment": True}
+        changes: list[KeyChange] = []
         try:
             async with self._session.post(
                 f"{self._url}/v3/watch",
-                json=request,
+                json={"create_request": request},
                 headers=REQUIRE_LEADER_HEADERS,
                 server_hostname=LOCAL_HOSTNAME,
                 timeout=aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_SECONDS),
@@ -230,9 +255,16 @@ class EtcdClient:
                     result = msgspec.json.decode(line).get("result")
                     if result is None or result.get("canceled"):
                         break
-                    if events := result.get("events"):
+                    for event in result.get("events", []):
+                        changes.append(_decode_change(event["kv"], event.get("type") == "DELETE"))
+                    whole_count = len(changes)
+                    if result.get("fragment"):
+                        # The next fragment may continue the last revision.
+                        whole_count = [c.revision for c in changes].index(changes[-1].revision)
+                    if whole_count:
                         await self._confirm_sync(result["header"])
-                        yield [_decode_change(e["kv"], e.get("type") == "DELETE") for e in events]
+                        yield changes[:whole_count]
+                        del changes[:whole_count]
         except (aiohttp.ClientError, LineTooLong, OSError, msgspec.DecodeError) as error:
             raise EtcdError(f"etcd watch failed: {type(error).__name__}") from error
         finally:

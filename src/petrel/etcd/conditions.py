@@ -15,13 +15,26 @@ import msgspec
 
 from petrel.etcd.checksums import append_checksum
 from petrel.etcd.client import EtcdCaller, KeyChange, encode_key, encode_prefix
+from petrel.etcd.errors import EtcdError
 from petrel.etcd.transaction import ROOT_PREFIX, Snapshot, Transaction
 
 CONDITIONS_KEY = "/last-request/conditions"
 REFUSAL_PREFIX = "/last-request/refused-"
 
-# The key conditions and the prefix conditions of each transaction.
-_conditions_decoder = msgspec.json.Decoder(list[tuple[dict[str, int], dict[str, int]]])
+
+class StoredConditions(msgspec.Struct, array_like=True, gc=False):
+    key_conditions: dict[str, int]
+    prefix_conditions: dict[str, int]
+    transaction_id: int
+
+
+_conditions_decoder = msgspec.json.Decoder(list[StoredConditions])
+
+
+class MisjudgedRevisionError(EtcdError):
+    def __init__(self, revision: int) -> None:
+        super().__init__(f"the member misjudged the conditions of revision {revision}")
+        self.revision = revision
 
 
 class Outcome(NamedTuple):
@@ -36,7 +49,7 @@ async def send_transactions(
 ) -> list[Outcome]:
     """Send one request. All conditions are evaluated before any write. Raises EtcdError."""
     conditions = msgspec.json.encode(
-        [(t.key_conditions, t.prefix_conditions) for t in transactions]
+        [StoredConditions(t.key_conditions, t.prefix_conditions, t.id) for t in transactions]
     )
     operations = [_build_put(CONDITIONS_KEY, append_checksum(CONDITIONS_KEY, conditions))]
     operations += [{"request_txn": _build_transaction(t, i)} for i, t in enumerate(transactions)]
@@ -48,8 +61,14 @@ async def send_transactions(
     ]
 
 
-def find_misjudged_revision(snapshot: Snapshot, changes: Iterable[KeyChange]) -> int | None:
-    """Return the first revision of `changes` whose outcome contradicts the ones before it."""
+def verify_outcomes(
+    snapshot: Snapshot, changes: Iterable[KeyChange]
+) -> list[tuple[StoredConditions, bool]]:
+    """Return each transaction of `changes`, and whether it committed.
+
+    Raises MisjudgedRevisionError for the first outcome that contradicts the revisions before it.
+    """
+    outcomes = []
     later_revisions: dict[str, int] = {}
     for revision, group in groupby(changes, _get_revision):
         values = {change.key: change.value for change in group}
@@ -57,13 +76,14 @@ def find_misjudged_revision(snapshot: Snapshot, changes: Iterable[KeyChange]) ->
         if first_key == CONDITIONS_KEY and first_value is not None:
             for index, conditions in enumerate(_conditions_decoder.decode(first_value)):
                 is_refused = f"{REFUSAL_PREFIX}{index}" in values
-                if is_refused == _evaluate_conditions(snapshot, later_revisions, *conditions):
-                    return revision
+                if is_refused == _evaluate_conditions(snapshot, later_revisions, conditions):
+                    raise MisjudgedRevisionError(revision)
+                outcomes.append((conditions, not is_refused))
         elif any(key.startswith(ROOT_PREFIX) for key in values):
             # The revision of an event is damaged, which separates it from its request.
-            return revision
+            raise MisjudgedRevisionError(revision)
         later_revisions |= {key: 0 if value is None else revision for key, value in values.items()}
-    return None
+    return outcomes
 
 
 def _get_revision(change: KeyChange) -> int:
@@ -71,20 +91,19 @@ def _get_revision(change: KeyChange) -> int:
 
 
 def _evaluate_conditions(
-    snapshot: Snapshot,
-    later_revisions: Mapping[str, int],
-    key_conditions: Mapping[str, int],
-    prefix_conditions: Mapping[str, int],
+    snapshot: Snapshot, later_revisions: Mapping[str, int], conditions: StoredConditions
 ) -> bool:
     """`later_revisions` overrides those of `snapshot`, with 0 for a deleted key."""
 
     def get_revision(key: str) -> int:
         return later_revisions[key] if key in later_revisions else snapshot.get_key_revision(key)
 
-    return all(get_revision(key) == revision for key, revision in key_conditions.items()) and all(
+    if any(get_revision(key) != revision for key, revision in conditions.key_conditions.items()):
+        return False
+    return all(
         get_revision(key) <= revision
-        for prefix, revision in prefix_conditions.items()
-        for key in (*snapshot.list_keys(prefix), *later_revisions)
+        for prefix, revision in conditions.prefix_conditions.items()
+        for key in (*snapshot.list_keys(prefix, revision), *later_revisions)
         if key.startswith(prefix)
     )
 

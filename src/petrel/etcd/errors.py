@@ -11,9 +11,6 @@ class EtcdFailure(Enum):
     COMPACTED = "required revision has been compacted"
     LEARNER_BEHIND = "in sync with leader"
     RESPONSE_TOO_LARGE = "larger than max"
-    NO_SPACE = "database space exceeded"
-    """The request will not commit later, but it may have: etcd applies the write that crosses
-    its quota, and then reports this error."""
 
 
 class EtcdError(UnavailableError):

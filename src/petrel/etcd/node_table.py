@@ -3,5 +3,5 @@
 from petrel.etcd.transaction import Table
 from petrel.rpc.node_list import NodeList
 
-NODE_LIST = Table("node-list", NodeList)
+NODE_LIST = Table("node-list", NodeList, "cluster")
 """Absent until the first change; the nodes' configuration has the list until then."""

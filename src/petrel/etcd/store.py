@@ -13,16 +13,20 @@ import structlog
 
 from petrel.etcd.checksums import is_damaged
 from petrel.etcd.client import EtcdClient, KeyChange
-from petrel.etcd.commit_queue import create_commit_queue
-from petrel.etcd.conditions import find_misjudged_revision
-from petrel.etcd.errors import EtcdError, EtcdFailure
-from petrel.etcd.transaction import Snapshot, Table, Transaction, get_table_path
-from petrel.protocol.errors import (
-    ApiError,
-    OutcomeUnconfirmedError,
-    StorageFullError,
-    UnavailableError,
+from petrel.etcd.commit_queue import MAX_BATCHED_KEY_COUNT, create_commit_queue, is_batchable
+from petrel.etcd.committer import Committer
+from petrel.etcd.conditions import MisjudgedRevisionError, verify_outcomes
+from petrel.etcd.errors import EtcdError
+from petrel.etcd.transaction import (
+    ANY_TASK,
+    TASKS_PATH,
+    Snapshot,
+    Table,
+    Transaction,
+    get_table_path,
 )
+from petrel.protocol.errors import ApiError, OutcomeUnconfirmedError, UnavailableError
+from petrel.protocol.tasks import DEFAULT_TASK
 
 # Both timeouts outlast an etcd election.
 READ_TIMEOUT_SECONDS = 5.0
@@ -31,10 +35,6 @@ RETRY_DELAY_SECONDS = 0.05
 DAMAGE_RETRY_SECONDS = 1.0
 QUORUM_CHECK_INTERVAL_SECONDS = 15.0
 MAX_OPTIMISTIC_AGE_SECONDS = 1.0
-# Each read costs etcd's leader a message to every voter. A pause lets more requests share one.
-PACED_READ_PAUSE_SECONDS = 0.4
-# A close or a publication ends the pause after one step.
-PAUSE_STEP_COUNT = 20
 # A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
 WATCH_STALL_SECONDS = 2.5
 # The mirror covers every key, so every revision of etcd has a change for it.
@@ -61,11 +61,11 @@ class SupervisedMember(Protocol):
 class MetadataStore:
     """`snapshot` is the newest that the mirror has, and may be stale; `read_snapshot` is not."""
 
+    task = DEFAULT_TASK
+    """A TaskStore is the view of another one."""
+
     def __init__(
-        self,
-        client: EtcdClient,
-        member: SupervisedMember,
-        should_pace_reads: Callable[[], bool] = lambda: False,
+        self, client: EtcdClient, member: SupervisedMember, committer: Committer | None = None
     ) -> None:
         self.snapshot = Snapshot()
         self.started_read_count = 0
@@ -73,9 +73,9 @@ class MetadataStore:
         self._client = client
         self._commits = create_commit_queue(client)
         self._member = member
-        self._should_pace_reads = should_pace_reads
-        self._loaded_revision = 0
-        """The watch has delivered every later revision of `snapshot`."""
+        self._committer = committer
+        self._outcomes: dict[int, bool | None] = {}
+        """By the ID of each pending transaction: whether it committed, once the watch shows it."""
         self._confirmed_at = float("-inf")
         self._changed = asyncio.Event()
         self._subscribers = defaultdict[str, set[asyncio.Event]](set)
@@ -179,8 +179,7 @@ class MetadataStore:
         recognize its own committed writes. An error that it raises then is final: what it read
         has changed, so the earlier request cannot commit any more.
 
-        Raises UnavailableError or INSUFFICIENT_STORAGE if nothing was written, and
-        OUTCOME_UNKNOWN otherwise.
+        Raises UnavailableError if nothing was written, and OUTCOME_UNKNOWN otherwise.
         """
         return await self._run_decision(lambda t: decide(t, *args, **kwargs), is_optimistic=False)
 
@@ -200,7 +199,7 @@ class MetadataStore:
     async def _run_decision(
         self, decide: Callable[[Transaction], Result], is_optimistic: bool
     ) -> Result:
-        is_outcome_unknown = was_unknown = is_over_quota = False
+        is_outcome_unknown = False
         decision = self._decide_on_mirror(decide) if is_optimistic else None
         with suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(TRANSACTION_TIMEOUT_SECONDS):
@@ -211,19 +210,11 @@ class MetadataStore:
                     (transaction, result), decision = decision, None
                     if not transaction.has_writes:
                         return result
-                    if is_over_quota and not was_unknown:
-                        raise StorageFullError(
-                            "nothing was written: etcd is over its quota; the nodes are freeing "
-                            "space, so repeat the request"
-                        )
                     was_unknown, is_outcome_unknown = is_outcome_unknown, True
-                    try:
+                    with suppress(EtcdError):
                         if await self._commit_transaction(transaction):
                             return result
                         is_outcome_unknown = was_unknown
-                    except EtcdError as error:
-                        # The next read shows whether the refused request was applied.
-                        is_over_quota = error.failure is EtcdFailure.NO_SPACE
                     await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
         if is_outcome_unknown:
             raise OutcomeUnconfirmedError(
@@ -241,19 +232,28 @@ class MetadataStore:
         return result
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
-        """Return whether the conditions held, once the mirror agrees; raise EtcdError."""
+        """Return whether the conditions held, as the mirror shows; raise EtcdError."""
+        self._outcomes[transaction.id] = None
+        try:
+            await self._wait_for_revision(revision := await self._send_transaction(transaction))
+            if (is_committed := self._outcomes.get(transaction.id)) is None:
+                raise EtcdError(f"the mirror did not check revision {revision}")
+            return is_committed
+        finally:
+            self._outcomes.pop(transaction.id, None)
+
+    async def _send_transaction(self, transaction: Transaction) -> int:
+        """Return a revision that has the outcome; raise EtcdError."""
         get_time = asyncio.get_running_loop().time
         self._pending_commit_count += 1
         self._commit_progress_at = min(self._commit_progress_at, get_time())
         try:
-            outcome = await self._commits.submit_item(transaction)
+            if self._committer and self._committer.is_active and is_batchable(transaction):
+                return await self._committer.forward_transaction(transaction)
+            return (await self._commits.submit_item(transaction)).revision
         finally:
             self._pending_commit_count -= 1
             self._commit_progress_at = get_time() if self._pending_commit_count else math.inf
-        await self._wait_for_revision(outcome.revision)
-        if self._loaded_revision >= outcome.revision:
-            raise EtcdError(f"the mirror did not check revision {outcome.revision}")
-        return outcome.is_committed
 
     async def _wait_for_revision(self, revision: int) -> None:
         self._expect_revision(revision)
@@ -289,15 +289,22 @@ class MetadataStore:
             while not read.done():
                 await self._wait_for_member()
                 try:
-                    read.set_result(await self._client.get_revision())
+                    read.set_result(await self._read_revision())
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
             self._read_started_at = math.inf
-            for _ in range(PAUSE_STEP_COUNT):
-                if not self._should_pace_reads():
-                    break
-                await asyncio.sleep(PACED_READ_PAUSE_SECONDS / PAUSE_STEP_COUNT)
+
+    async def _read_revision(self) -> int:
+        """Return a revision that has every write committed before this call; raise EtcdError."""
+        if self._committer and self._committer.is_active:
+            # A ReadIndex costs a message to every voter. An empty transaction shares a request.
+            with suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(WATCH_STALL_SECONDS):
+                    await self._commit_transaction(Transaction(self.snapshot))
+                return self.snapshot.revision
+            await self._wait_for_member()
+        return await self._client.get_revision()
 
     async def _mirror_changes(self) -> None:
         while True:
@@ -308,7 +315,8 @@ class MetadataStore:
                 # Only the other members can tell whether the revisions of `entries` are intact.
                 await self._member.confirm_data()
                 await _verify_checksums(entries)
-                self._loaded_revision = self._expected_revision = revision
+                self._expected_revision = revision
+                self._outcomes.clear()  # The skipped revisions may have any of them.
                 self.snapshot = Snapshot(revision).apply_changes(entries)
                 self._notify_waiters(self._subscribers)
                 await self._follow_watch()
@@ -327,7 +335,7 @@ class MetadataStore:
                         if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
                             break
                         await _verify_checksums(changes)
-                        _verify_outcomes(self.snapshot, changes)
+                        self._record_outcomes(changes)
                         self.snapshot = self.snapshot.apply_changes(changes)
                         self._notify_waiters({get_table_path(change.key) for change in changes})
                         timeout.reschedule(None)
@@ -335,6 +343,23 @@ class MetadataStore:
             finally:
                 self._watch_timeout = None
         logger.warning("etcd watch gap", revision=self.snapshot.revision)
+
+    def _record_outcomes(self, changes: list[KeyChange]) -> None:
+        """Raise EtcdError for a wrong outcome. The next load then has the member replaced."""
+        try:
+            outcomes = verify_outcomes(self.snapshot, changes)
+        except MisjudgedRevisionError as error:
+            logger.error("etcd outcome wrong", revision=error.revision)
+            raise
+        for conditions, is_committed in outcomes:
+            if conditions.transaction_id in self._outcomes:
+                # A duplicate of a request that has committed is refused.
+                earlier_outcome = self._outcomes[conditions.transaction_id]
+                self._outcomes[conditions.transaction_id] = earlier_outcome or is_committed
+        if self._committer:
+            # Reads have no condition, so they cannot keep the committer active.
+            counts = (len(conditions.key_conditions) for conditions, _ in outcomes)
+            self._committer.record_commits(sum(0 < n <= MAX_BATCHED_KEY_COUNT for n in counts))
 
     def _expect_revision(self, revision: int) -> None:
         """Start the watch's timeout if the mirror lacks `revision`, which etcd has."""
@@ -349,7 +374,9 @@ class MetadataStore:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     def _notify_waiters(self, table_paths: Iterable[str]) -> None:
-        for path in table_paths:
+        paths = list(table_paths)
+        paths += [f"{TASKS_PATH}/{ANY_TASK}/{p.rpartition('/')[2]}" for p in paths if "/" in p]
+        for path in paths:
             for event in self._subscribers.get(path, ()):
                 event.set()
         self._changed.set()
@@ -363,13 +390,6 @@ async def _verify_checksums(changes: list[KeyChange]) -> None:
             logger.error("etcd record damaged", revision=change.revision)
             await asyncio.sleep(DAMAGE_RETRY_SECONDS)
             raise EtcdError(f"the record of revision {change.revision} fails its checksum")
-
-
-def _verify_outcomes(snapshot: Snapshot, changes: list[KeyChange]) -> None:
-    """Raise EtcdError for a wrong outcome. The next load then has the member replaced."""
-    if (revision := find_misjudged_revision(snapshot, changes)) is not None:
-        logger.error("etcd outcome wrong", revision=revision)
-        raise EtcdError(f"the member misjudged the conditions of revision {revision}")
 
 
 def _is_contiguous(revision: int, changes: list[KeyChange]) -> bool:

@@ -2,19 +2,28 @@
 
 A decision is a pure function of a Transaction. The Transaction records what the function read,
 and etcd applies its writes only if none of that has changed since.
+
+Each snapshot is a view of one task: it reads that task's copy of a table with the scope "task",
+and a Transaction on it writes that copy. A decision therefore need not know its task.
 """
 
-from collections.abc import Callable, Hashable, Iterable, Mapping
-from dataclasses import dataclass, field
-from types import MappingProxyType
-from typing import Any, Generic, TypeVar, TypeVarTuple
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any, Generic, Literal, TypeVar, TypeVarTuple
 
 import msgspec
 
 from petrel.etcd.checksums import append_checksum, has_checksum
 from petrel.etcd.client import KeyChange
+from petrel.etcd.table_versions import Entry, RecordView, TableVersion
+from petrel.protocol.tasks import DEFAULT_TASK
 
 ROOT_PREFIX = "/petrel/"
+TASKS_PATH = "tasks"
+ANY_TASK = "*"
+"""In a subscription: every task other than the default one."""
 MAX_DERIVED_VALUE_COUNT = 16
 
 Arguments = TypeVarTuple("Arguments")
@@ -29,13 +38,24 @@ class Table(Generic[Record]):
 
     path: str
     record_type: type[Record]
+    scope: Literal["cluster", "task"]
 
     @property
     def prefix(self) -> str:
+        """That of the default task's copy. `Snapshot.get_prefix` returns any task's."""
         return f"{ROOT_PREFIX}{self.path}/"
 
     def select_round(self, round_number: int) -> "Table[Record]":
-        return Table(f"{self.path}/{round_number}", self.record_type)
+        return Table(f"{self.path}/{round_number}", self.record_type, self.scope)
+
+    def get_path(self, task: str) -> str:
+        if task == DEFAULT_TASK or self.scope == "cluster":
+            return self.path
+        return f"{TASKS_PATH}/{task}/{self.path}"
+
+    def select_task(self, task: str) -> "Table[Record]":
+        """Return the copy of `task`, which is the same table in the snapshots of all tasks."""
+        return Table(self.get_path(task), self.record_type, "cluster")
 
 
 def _join_key(prefix: str, name: Name) -> str:
@@ -49,34 +69,13 @@ def _split_key(key: str) -> tuple[str, str]:
 
 
 def get_table_path(key: str) -> str:
-    """Return the `path` of the table that has `key`, without a round number."""
-    return key.removeprefix(ROOT_PREFIX).partition("/")[0]
+    """Return the `get_path` of the table and task that have `key`, without a round number."""
+    parts = key.removeprefix(ROOT_PREFIX).split("/", 3)
+    return "/".join(parts[:3]) if parts[0] == TASKS_PATH else parts[0]
 
 
-@dataclass
-class _Entry:
-    value: bytes
-    revision: int
-    record: Any = None
-
-    def decode(self, table: Table[Record]) -> Record:
-        if self.record is None:
-            self.record = msgspec.json.decode(self.value, type=table.record_type)
-        record: Record = self.record
-        return record
-
-
-@dataclass
-class _TableVersion:
-    """One table's entries, which every snapshot shares until the table's next change."""
-
-    entries: dict[str, _Entry]
-    derived_values: dict[Hashable, Any] = field(default_factory=dict)
-
-
-def _decode_table(snapshot: "Snapshot", table: Table[Record]) -> Mapping[str, Record]:
-    entries = snapshot._get_entries(table).items()
-    return MappingProxyType({name: entry.decode(table) for name, entry in entries})
+def _create_view(snapshot: "Snapshot", table: Table[Record]) -> Mapping[str, Record]:
+    return RecordView(snapshot._get_entries(table), table.record_type)
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,23 +83,27 @@ class Snapshot:
     """Every table as of `revision`. Immutable; callers must not modify its records either."""
 
     revision: int = 0
-    _tables: Mapping[str, _TableVersion] = field(default_factory=dict, repr=False)
+    _tables: Mapping[str, TableVersion] = field(default_factory=dict, repr=False)
+    task: str = DEFAULT_TASK
+
+    def select_task(self, task: str) -> "Snapshot":
+        return self if task == self.task else Snapshot(self.revision, self._tables, task)
+
+    def get_prefix(self, table: Table[Any]) -> str:
+        return f"{ROOT_PREFIX}{table.get_path(self.task)}/"
 
     def apply_changes(self, changes: Iterable[KeyChange]) -> "Snapshot":
         """Return the snapshot after `changes`. Only the tables that they change are copied."""
-        revision, changed = self.revision, dict[str, dict[str, _Entry]]()
+        revision, changed = self.revision, defaultdict[str, dict[str, Entry | None]](dict)
         for change in changes:
             revision = max(revision, change.revision)
             prefix, name = _split_key(change.key)
-            if (entries := changed.get(prefix)) is None:
-                previous = self._tables.get(prefix)
-                entries = changed[prefix] = dict(previous.entries) if previous else {}
-            if change.value is None:
-                entries.pop(name, None)
-            else:
-                entries[name] = _Entry(change.value, change.revision)
-        tables = {**self._tables, **{p: _TableVersion(entries) for p, entries in changed.items()}}
-        return Snapshot(revision, {p: version for p, version in tables.items() if version.entries})
+            entry = None if change.value is None else Entry(change.value, change.revision)
+            changed[prefix][name] = entry
+        tables = dict(self._tables)
+        for prefix, entries in changed.items():
+            tables[prefix] = (tables.get(prefix) or TableVersion()).apply_changes(entries)
+        return Snapshot(revision, {p: v for p, v in tables.items() if v.entries}, self.task)
 
     def derive_value(
         self,
@@ -109,7 +112,7 @@ class Snapshot:
         *arguments: *Arguments,
     ) -> Value:
         """Return `compute(self, *arguments)`, cached until `table` changes. It reads no other."""
-        if (version := self._tables.get(table.prefix)) is None:
+        if (version := self._tables.get(self.get_prefix(table))) is None:
             return compute(self, *arguments)
         if (key := (compute, *arguments)) not in version.derived_values:
             if len(version.derived_values) >= MAX_DERIVED_VALUE_COUNT:
@@ -120,10 +123,26 @@ class Snapshot:
 
     def get(self, table: Table[Record], name: Name = "") -> Record | None:
         entry = self._get_entries(table).get(str(name))
-        return None if entry is None else entry.decode(table)
+        return None if entry is None else entry.decode_record(table.record_type)
 
     def get_all(self, table: Table[Record]) -> Mapping[str, Record]:
-        return self.derive_value(table, _decode_table, table)
+        return self.derive_value(table, _create_view, table)
+
+    def get_changes(self, table: Table[Record], previous: "Snapshot") -> dict[str, Record | None]:
+        """Return the records that differ from those in `previous`, with None for a deletion.
+
+        The time is proportional to their count. With `Snapshot()`, all records are returned.
+        """
+        previous_version = previous.select_task(self.task)._get_version(table)
+        names = self._get_version(table).list_changed_names(previous_version)
+        records = self.get_all(table)
+        return {name: records.get(name) for name in names}
+
+    def get_name_index(
+        self, table: Table[Any], normalize_name: Callable[[str], str]
+    ) -> Mapping[str, str]:
+        """Return the table's names by `normalize_name(name)`. Later snapshots extend the index."""
+        return self._get_version(table).get_name_index(normalize_name)
 
     def get_all_encoded(self, table: Table[Record]) -> dict[str, bytes]:
         return {name: entry.value for name, entry in self._get_entries(table).items()}
@@ -140,7 +159,11 @@ class Snapshot:
     def list_records_without_checksum(self) -> list[tuple[Table[Any], str, bytes]]:
         """Return the table, the name and the value of each."""
         return [
-            (Table(prefix.removeprefix(ROOT_PREFIX).removesuffix("/"), object), name, entry.value)
+            (
+                Table(prefix.removeprefix(ROOT_PREFIX).removesuffix("/"), object, "cluster"),
+                name,
+                entry.value,
+            )
             for prefix, version in self._tables.items()
             if prefix.startswith(ROOT_PREFIX)
             for name, entry in version.entries.items()
@@ -152,7 +175,7 @@ class Snapshot:
 
     def get_revision(self, table: Table[Record], name: Name = "") -> int:
         """Return the revision of the record's last write, or 0 if it is absent."""
-        return self.get_key_revision(_join_key(table.prefix, name))
+        return self.get_key_revision(_join_key(self.get_prefix(table), name))
 
     def get_key_revision(self, key: str) -> int:
         """Like `get_revision`, for any key of etcd."""
@@ -160,17 +183,21 @@ class Snapshot:
         version = self._tables.get(prefix)
         return version.entries[name].revision if version and name in version.entries else 0
 
-    def list_keys(self, prefix: str) -> list[str]:
-        """`prefix` ends with a slash."""
+    def list_keys(self, prefix: str, after_revision: int = 0) -> list[str]:
+        """Return the keys that were written after `after_revision`. `prefix` ends with a slash."""
         return [
             _join_key(table_prefix, name)
             for table_prefix, version in self._tables.items()
             if table_prefix.startswith(prefix)
-            for name in version.entries
+            for name, entry in version.entries.items()
+            if entry.revision > after_revision
         ]
 
-    def _get_entries(self, table: Table[Record]) -> Mapping[str, _Entry]:
-        version = self._tables.get(table.prefix)
+    def _get_version(self, table: Table[Record]) -> TableVersion:
+        return self._tables.get(self.get_prefix(table)) or TableVersion()
+
+    def _get_entries(self, table: Table[Record]) -> Mapping[str, Entry]:
+        version = self._tables.get(self.get_prefix(table))
         return version.entries if version else {}
 
 
@@ -188,9 +215,15 @@ class Transaction:
     """No key under the prefix was written after this revision."""
     writes: dict[str, bytes | None] = field(default_factory=dict)
     deleted_prefixes: list[str] = field(default_factory=list)
+    id: int = field(default_factory=lambda: secrets.randbits(63), compare=False)
+    """etcd stores it with the conditions, so that the node finds the outcome in its mirror."""
+
+    def select_task(self, task: str) -> "Transaction":
+        """Return a view of `task`, whose conditions and writes are part of this transaction."""
+        return replace(self, snapshot=self.snapshot.select_task(task))
 
     def require_unchanged(self, table: Table[Record], name: Name = "") -> None:
-        self.key_conditions[_join_key(table.prefix, name)] = self.snapshot.get_revision(table, name)
+        self.key_conditions[self._get_key(table, name)] = self.snapshot.get_revision(table, name)
 
     def get(self, table: Table[Record], name: Name = "") -> Record | None:
         self.require_unchanged(table, name)
@@ -198,21 +231,21 @@ class Transaction:
 
     def require_no_puts(self, table: Table[Record]) -> None:
         """Conflict with a later creation or update in `table`, but not with a deletion."""
-        self.prefix_conditions[table.prefix] = self.snapshot.revision
+        self.prefix_conditions[self.snapshot.get_prefix(table)] = self.snapshot.revision
 
     def get_all(self, table: Table[Record]) -> Mapping[str, Record]:
         self.require_no_puts(table)
         return self.snapshot.get_all(table)
 
     def put(self, table: Table[Record], name: Name, record: Record) -> None:
-        key = _join_key(table.prefix, name)
+        key = self._get_key(table, name)
         self.writes[key] = append_checksum(key, msgspec.json.encode(record))
 
     def delete(self, table: Table[Record], name: Name) -> None:
-        self.writes[_join_key(table.prefix, name)] = None
+        self.writes[self._get_key(table, name)] = None
 
     def delete_all(self, table: Table[Record]) -> None:
-        self.deleted_prefixes.append(table.prefix)
+        self.deleted_prefixes.append(self.snapshot.get_prefix(table))
 
     def discard_writes(self) -> None:
         self.writes.clear()
@@ -225,9 +258,12 @@ class Transaction:
                 None if value is None else msgspec.json.decode(value, type=table.record_type)
             )
             for key, value in self.writes.items()
-            if key.startswith(table.prefix)
+            if key.startswith(self.snapshot.get_prefix(table))
         }
 
     @property
     def has_writes(self) -> bool:
         return bool(self.writes or self.deleted_prefixes)
+
+    def _get_key(self, table: Table[Record], name: Name) -> str:
+        return _join_key(self.snapshot.get_prefix(table), name)

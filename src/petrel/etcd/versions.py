@@ -8,11 +8,13 @@ import re
 Version = tuple[int, ...]
 VersionRange = tuple[Version, Version]
 
-ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 23)), ((3, 5, 16), (3, 5, 37))]
+ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 23)), ((3, 5, 24), (3, 5, 37))]
 """Inclusive. A node writes to etcd's private log format, so no other release is assumed to work.
-3.5.30 is the last that the tests have run on; the later ones have the same log code."""
+3.5.30 is the last that the tests have run on; the later ones have the same log code. Before
+3.5.20, 3.5 omits a learner's promotion from its database, and 3.5.24 is the first to repair that.
+"""
 
-STALLING_STREAM_RANGES: list[VersionRange] = [((3, 5, 16), (3, 5, 36))]
+STALLING_STREAM_RANGES: list[VersionRange] = [((3, 5, 24), (3, 5, 36))]
 """These never time out a stream from a peer; see supervisor/stream_resets.py."""
 
 SAFE_READ_INDEX_RANGES: list[VersionRange] = [

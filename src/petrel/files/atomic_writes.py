@@ -2,13 +2,14 @@
 
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
 from petrel.files.directories import sync_directory
+from petrel.files.permissions import open_replacement
 
 TEMPORARY_SUFFIX = ".petrel-tmp"
 PRIVATE_MODE = 0o600
@@ -18,14 +19,18 @@ PRIVATE_MODE = 0o600
 def replace_atomically(
     path: Path,
     *,
-    mode: int = 0o666,
+    mode: int | None = None,
     should_sync: bool = True,
     rename_guard: AbstractContextManager[None] | None = None,
 ) -> Iterator[BinaryIO]:
-    """Yield a temporary file that replaces `path`, inside `rename_guard`, if the block succeeds."""
+    """Yield a temporary file that replaces `path`, inside `rename_guard`, if the block succeeds.
+
+    Without `mode`, it has the permissions of the file that it replaces.
+    """
+    opener = partial(open_replacement, path) if mode is None else partial(os.open, mode=mode)
     temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
     try:
-        with _create_file(temporary_path, mode, should_sync) as file:
+        with _create_file(temporary_path, opener, should_sync) as file:
             yield file
         with rename_guard or nullcontext():
             temporary_path.replace(path)
@@ -37,7 +42,7 @@ def replace_atomically(
 
 def write_private_file(path: Path, content: bytes) -> None:
     """Create and sync `path` with mode 0600; raise FileExistsError if it exists."""
-    with _create_file(path, PRIVATE_MODE, should_sync=True) as file:
+    with _create_file(path, partial(os.open, mode=PRIVATE_MODE), should_sync=True) as file:
         file.write(content)
 
 
@@ -48,8 +53,10 @@ def replace_private_file(path: Path, content: bytes) -> None:
 
 
 @contextmanager
-def _create_file(path: Path, mode: int, should_sync: bool) -> Iterator[BinaryIO]:
-    with open(path, "xb", opener=partial(os.open, mode=mode)) as file:
+def _create_file(
+    path: Path, opener: Callable[[str, int], int], should_sync: bool
+) -> Iterator[BinaryIO]:
+    with open(path, "xb", opener=opener) as file:
         yield file
         file.flush()
         if should_sync:

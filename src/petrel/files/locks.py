@@ -31,6 +31,9 @@ else:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             return False
+        except OSError as error:
+            detail = f"the file system must support flock ({error.strerror})"
+            raise OSError(error.errno, detail) from error
         return True
 
 

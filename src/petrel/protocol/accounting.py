@@ -17,8 +17,8 @@ MECHANISM = "clipped-weighted-sum+discrete-gaussian"
 REPORTED_VOTE_COUNTS = (1, 60, 120, 240, noise_schedule.MAX_VOTE_COUNT)
 DEFAULT_DELTA = 1e-6
 
-_SURCHARGE_NAME = "surcharge_rho"
-_VERSION_2_SURCHARGE_NAME = "first_release_surcharge_rho"
+_RESERVED_RHO_NAME = "surcharge_rho"
+_VERSION_2_RESERVED_RHO_NAME = "first_release_surcharge_rho"
 _RENYI_ORDERS = [1 + 0.011 * 1.04**index for index in range(410)]
 
 
@@ -37,21 +37,29 @@ class TierLoss(msgspec.Struct, frozen=True):
 
 
 class PrivacyReport(msgspec.Struct, frozen=True):
-    """`tiers[0]` holds for every cell; later tiers are tighter bounds for cells with more votes."""
+    """`tiers[0]` holds for every cell; later tiers are tighter bounds for cells with more votes.
+
+    They cover `cumulative_rho` plus the `unconfirmed_rho` of a fork that is not acknowledged.
+    """
 
     delta: float
     cumulative_rho: float
     tiers: list[TierLoss]
+    unconfirmed_rho: float = 0.0
 
 
 def describe_privacy(
-    settings: AggregationSettings, version: int, parent: PrivacyParameters | None
+    settings: AggregationSettings,
+    version: int,
+    parent: PrivacyParameters | None,
+    repeats_first_releases: bool = False,
 ) -> PrivacyParameters:
     """Return the ledger up to teacher `version`; it depends on no vote and on no vote count.
 
     `rho` and `cumulative_rho` are the worst case over all cells. A cell that always had N counted
     votes has lost `discount_rho_N` less. So a loss that has no discount, such as that of version 2
-    of the rule or of a lost history, counts in full for every cell.
+    of the rule or of a lost history, counts in full for every cell. A version that
+    `repeats_first_releases` pays the reserved rho again.
     """
     previous = parent.parameters if parent else {}
     parameters = {
@@ -67,14 +75,15 @@ def describe_privacy(
             settings, noise_schedule.FIRST_RELEASE_PRECISION, vote_count
         )
         # First releases replace updates in unknown versions; charge the costliest ones so far.
-        parent_surcharge = previous.get(_get_name(_SURCHARGE_NAME, vote_count), 0.0)
-        surcharge = noise_schedule.MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
-        surcharge = max(surcharge, parent_surcharge)
-        rhos[vote_count] = update_rho + (surcharge - parent_surcharge)
+        parent_reserved_rho = previous.get(_get_name(_RESERVED_RHO_NAME, vote_count), 0.0)
+        reserved_rho = noise_schedule.MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
+        reserved_rho = max(reserved_rho, parent_reserved_rho)
+        charged_rho = 0.0 if repeats_first_releases else parent_reserved_rho
+        rhos[vote_count] = update_rho + (reserved_rho - charged_rho)
         parameters |= {
             _get_name("update_rho", vote_count): update_rho,
             _get_name("first_release_rho", vote_count): first_release_rho,
-            _get_name(_SURCHARGE_NAME, vote_count): surcharge,
+            _get_name(_RESERVED_RHO_NAME, vote_count): reserved_rho,
         }
         if vote_count > 1:
             name = _get_name("discount_rho", vote_count)
@@ -83,25 +92,20 @@ def describe_privacy(
     return PrivacyParameters(MECHANISM, parameters, rhos[1], parent_rho + rhos[1])
 
 
-def get_prepaid_rho(privacy: PrivacyParameters) -> float:
+def get_reserved_rho(privacy: PrivacyParameters) -> float:
     """Return the part of `cumulative_rho` that pays for first releases which may still come.
 
     Each history that continues from this version can make them, so each must pay for them.
     """
-    names = (_SURCHARGE_NAME, _VERSION_2_SURCHARGE_NAME)
+    names = (_RESERVED_RHO_NAME, _VERSION_2_RESERVED_RHO_NAME)
     return sum(privacy.parameters.get(name, 0.0) for name in names)
-
-
-def get_version_rho(privacy: PrivacyParameters) -> float:
-    """Return the loss of a version like that of `privacy`, or of the one before a retraction."""
-    return max(privacy.rho, privacy.parameters.get("update_rho", 0.0))
 
 
 def describe_retraction_privacy(
     parent: PrivacyParameters, repeats_first_releases: bool
 ) -> PrivacyParameters:
     """Return the ledger after a return to an earlier state, which by itself releases nothing."""
-    rho = get_prepaid_rho(parent) if repeats_first_releases else 0.0
+    rho = get_reserved_rho(parent) if repeats_first_releases else 0.0
     return msgspec.structs.replace(parent, rho=rho, cumulative_rho=parent.cumulative_rho + rho)
 
 
@@ -128,14 +132,15 @@ def format_guess_accuracy(tier: TierLoss) -> str:
 
 def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELTA) -> PrivacyReport:
     """Return the loss up to the version whose manifest has `privacy`."""
-    tiers, cumulative_rho = [], privacy.cumulative_rho
+    total_rho = privacy.cumulative_rho + privacy.unconfirmed_rho
+    tiers, cumulative_rho = [], total_rho
     for vote_count in REPORTED_VOTE_COUNTS if privacy.mechanism == MECHANISM else (1,):
         update_rho, first_release_rho, discount = (
             privacy.parameters.get(_get_name(name, vote_count), 0.0)
             for name in ("update_rho", "first_release_rho", "discount_rho")
         )
         # `discount` can be negative in early versions, and a bound for fewer votes also holds.
-        cumulative_rho = min(cumulative_rho, privacy.cumulative_rho - discount)
+        cumulative_rho = min(cumulative_rho, total_rho - discount)
         tiers.append(
             TierLoss(
                 min_kept_votes=vote_count,
@@ -145,7 +150,7 @@ def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELT
                 max_guess_accuracy=NormalDist().cdf(math.sqrt(cumulative_rho / 2)),
             )
         )
-    return PrivacyReport(delta, privacy.cumulative_rho, tiers)
+    return PrivacyReport(delta, privacy.cumulative_rho, tiers, privacy.unconfirmed_rho)
 
 
 def compute_epsilon(rho: float, delta: float) -> float:

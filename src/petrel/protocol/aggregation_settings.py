@@ -5,6 +5,8 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+MAX_SAMPLE_IMAGE_COUNT = 16384
+
 
 class AggregationSettings(msgspec.Struct, frozen=True):
     max_faulty_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.15
@@ -19,7 +21,8 @@ class AggregationSettings(msgspec.Struct, frozen=True):
 
     pool_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
     """Share of the images in the secret pool, which has at least sample_image_count images."""
-    sample_image_count: Annotated[int, Meta(ge=16, le=16384)] = 2000
+    sample_image_count: Annotated[int, Meta(ge=16, le=MAX_SAMPLE_IMAGE_COUNT)] = 2000
+    """Images of the pool on which a round analyzes a finding, if they give it a quorum."""
     enable_screening: bool = True
     enable_collusion_filter: bool = True
     enable_calibration: bool = True

@@ -25,8 +25,8 @@ MAX_CODE = 254
 NAN_CODE = 255
 """An abstention in an upload; a withheld cell in a teacher."""
 CODES_PER_LOGIT = MAX_CODE / (MAX_LOGIT - MIN_LOGIT)
-CODE_TABLE_VERSION = 2
-"""How new rounds store votes: 1 is this code, and 2 is `petrel.protocol.votes`."""
+CODE_TABLE_VERSION = 3
+"""How new rounds store votes: a key of `petrel.protocol.vote_formats.VOTE_FORMATS`."""
 ONE_BITS = 0x3C00
 """The float16 1.0. The bit patterns of probabilities have the order of their values."""
 INFINITY_BITS = 0x7C00

@@ -10,6 +10,7 @@ import msgspec
 from petrel.files.atomic_writes import write_private_file
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.signing_keys import SigningKey
+from petrel.protocol.tasks import DEFAULT_TASK
 
 
 class CredentialsError(PetrelError):
@@ -25,6 +26,13 @@ class Credentials(msgspec.Struct, frozen=True, omit_defaults=True):
     preferred_endpoint_index: int | None = None
     successor_keys: list[SigningKey] = []
     """The rotations before the file was issued, which no impersonator can then withhold."""
+    earlier_tasks: list[str] = []
+    """With `successor_keys`: the tasks of that time, other than the default one."""
+
+    def list_first_keys(self, task: str) -> list[str]:
+        """A task that is added after a rotation never signs with `signing_public_keys`."""
+        is_later = self.successor_keys and task not in (DEFAULT_TASK, *self.earlier_tasks)
+        return [] if is_later else self.signing_public_keys
 
     def __rich_repr__(self) -> list[tuple[str, object]]:
         """Omit `token`, which would otherwise reach logs and tracebacks."""

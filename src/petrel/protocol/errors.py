@@ -60,6 +60,7 @@ class ErrorCode(StrEnum):
     INVALID_SIGNATURE = "invalid_signature", 422
     IDEMPOTENCY_KEY_REUSED = "idempotency_key_reused", 422
     RATE_LIMITED = "rate_limited", 429
+    UPLOAD_QUEUED = "upload_queued", 429
     INTERNAL_ERROR = "internal_error", 500
     UNAVAILABLE = "unavailable", 503
     STALE_NODE = "stale_node", 503
@@ -145,7 +146,7 @@ class NotDurableError(TypedError):
 
 
 class StorageFullError(TypedError):
-    """A disk or etcd's quota is full, and nothing was written."""
+    """A disk is full, and nothing was written."""
 
     code = ErrorCode.INSUFFICIENT_STORAGE
 

@@ -9,12 +9,16 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from petrel.protocol.tasks import DEFAULT_TASK
+
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 MANIFEST_LENGTH_HEADER = "Petrel-Manifest-Length"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
 PREVIOUS_UPLOAD_HEADER = "Petrel-Previous-Upload"
+QUEUE_HEADER = "Petrel-Queue"
 ROUND_STATE_HEADER = "Petrel-Round-State"
 ROUND_WAIT_HEADER = "Petrel-Round-Wait"
+SCORED_SET_HEADER = "Petrel-Scored-Proxy-Set"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
 MAX_IDEMPOTENCY_KEY_BYTES = 128
@@ -37,7 +41,7 @@ class ProxySetInfo(msgspec.Struct, frozen=True):
     successor: str | None = None
 
 
-class RoundInfo(msgspec.Struct, frozen=True):
+class RoundInfo(msgspec.Struct, frozen=True, omit_defaults=True):
     """The open round or, if none is open, the next one. `privacy_settings` is by dotted name."""
 
     round: int
@@ -47,15 +51,21 @@ class RoundInfo(msgspec.Struct, frozen=True):
     server_time: datetime
     privacy_settings: dict[str, Any] = {}
     signature: str = ""
+    task: str = DEFAULT_TASK
+
+
+Salt = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})?$")]
 
 
 class SiteInfo(msgspec.Struct, frozen=True):
     """The caller's enrolment. Votes on findings outside `findings` are ignored.
 
-    `proxy_set` is the `id` of the set that the site last accepted. `rounding_phase` shifts the
+    `proxy_set` is the `id` of the set that the site last scored. `rounding_phase` shifts the
     ranges of the site's 4-bit votes, and never changes. `vote_version` is the newest version of
-    those votes that the cluster reads. `upload_salt` is hexadecimal, secret and constant. In an
-    upload's body, it keeps the receipt's digest from confirming a guess of the scores.
+    those votes that the cluster reads. `rotating_salt` is hexadecimal and secret, and changes with
+    the token and the cluster secret. In an upload's body, it keeps the receipt's digest from
+    confirming a guess of the scores. `upload_salt` is constant, for clients that recognize a retry
+    by encoding it again with the current salt, as the 0.4.0 SDK does.
     """
 
     site: str
@@ -64,39 +74,30 @@ class SiteInfo(msgspec.Struct, frozen=True):
     proxy_set: str | None = None
     rounding_phase: int = 0
     vote_version: int = 1
-    upload_salt: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})?$")] = ""
+    is_download_only: bool = False
+    upload_salt: Salt = ""
+    rotating_salt: Salt = ""
 
-
-class ArrayOrder(msgspec.Struct, frozen=True):
-    """The `id` of the proxy set whose order a site's arrays have, and the event that selected it.
-
-    That is an acceptance or, unless `is_accepted`, the enrolment. `timestamp` is its time in Unix
-    microseconds. Set numbers cannot order these events, because a restored cluster reuses them.
-    """
-
-    proxy_set: str
-    is_accepted: bool
-    timestamp: Annotated[int, msgspec.Meta(ge=0)]
-
-    def supersedes(self, other: "ArrayOrder") -> bool:
-        """The last acceptance applies or, if there is none, the first enrolment."""
-        if self.is_accepted != other.is_accepted:
-            return self.is_accepted
-        if self.is_accepted:
-            return self.timestamp > other.timestamp
-        return self.timestamp < other.timestamp
+    @property
+    def body_salt(self) -> str:
+        """The salt of a new upload. A cluster of release 0.4.0 has no `rotating_salt`."""
+        return self.rotating_salt or self.upload_salt
 
 
 class SiteStatus(SiteInfo, frozen=True):
-    """Also what a job would otherwise ask in two more requests before its upload."""
+    """Also what a job would otherwise ask in further requests before its upload.
+
+    `receipt_signature` is that of the caller's newest receipt in the open or the previous round.
+    Unless `may_have_problems`, the site's report has no lasting problem.
+    """
 
     current_proxy_set: ProxySetInfo | None = None
     latest_signature: str | None = None
-    array_order: ArrayOrder | None = None
-    accepted_proxy_set: ProxySetInfo | None = None
+    proxy_set_ids: list[str] = []
     has_departed: bool = False
     has_lost_history: bool = False
-    may_have_lost_acceptance: bool = False
+    receipt_signature: str | None = None
+    may_have_problems: bool = True
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -104,7 +105,7 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `round_proxy_set` is set if the round has another set than the upload, which then abstains on
     what it lacks. `round_state` and `teacher_version` are unsigned; only the receipt route sets
-    them.
+    them. `history_id` is as in a manifest.
     """
 
     site: str
@@ -117,6 +118,11 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     signature: str = ""
     round_state: RoundState | None = None
     teacher_version: int | None = None
+    history_id: str = ""
+    sparse_findings: tuple[str, ...] = ()
+    """Those that the upload scores on too few images to count. `warning` explains them."""
+    warning: str | None = None
+    task: str = DEFAULT_TASK
 
 
 class UploadProgress(msgspec.Struct, frozen=True):
@@ -137,7 +143,8 @@ class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
     """The noise mechanism of one version, and the worst-case zCDP loss of one site's value.
 
     `rho` is the loss of this version; `cumulative_rho` includes all earlier versions, and
-    `lost_history_rho` is its part from versions that the cluster has lost.
+    `lost_history_rho` is its part from versions that the cluster has lost. `unconfirmed_rho` is the
+    further loss that a fork suggests, until an operator acknowledges or dismisses it.
     """
 
     mechanism: str
@@ -145,6 +152,7 @@ class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
     rho: float
     cumulative_rho: float
     lost_history_rho: float = 0.0
+    unconfirmed_rho: float = 0.0
 
 
 MAX_LISTED_RETRACTION_COUNT = 100
@@ -195,12 +203,27 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     provisional_coverage: list[float] = []
     retractions: list[Retraction] = []
     """Those up to this version, oldest first; at most the last 100."""
+    unscanned_rounds: list[int] = []
+    """Those of `round` and the published round before it whose collusion scan was skipped.
+
+    The replacement of retracted versions has those of the version that it restores.
+    """
     signature: str = ""
+    history_id: str = ""
+    """Random, and new after each restore or acknowledged fork. Absent before the first."""
+    task: str = DEFAULT_TASK
 
     def find_retraction(self, version: int) -> Retraction | None:
         """Return the first retraction that covers the earlier `version`."""
         covering = (r for r in self.retractions if r.first_version <= version <= r.last_version)
         return next(covering, None)
+
+
+class SeenReceipt(msgspec.Struct, frozen=True):
+    """A receipt that a site presented: in the cluster's history, or acknowledged as lost."""
+
+    round: int
+    is_lost: bool
 
 
 class SeenVersion(msgspec.Struct, frozen=True):

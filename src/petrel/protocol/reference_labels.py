@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from petrel.protocol.admin_messages import Request
 from petrel.protocol.errors import InvalidInputError
+from petrel.protocol.operator.fields import Request
 from petrel.protocol.proxy_set import CellMapping
 
 MAX_IMAGE_COUNT = 5000

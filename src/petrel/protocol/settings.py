@@ -4,13 +4,16 @@ Decoding ignores unknown fields, so that stored settings outlive the removal of 
 """
 
 import re
+import reprlib
 from collections.abc import Mapping
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_type_hints
 
 import msgspec
+from msgspec import inspect
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.tasks import DEFAULT_TASK
 
 MAX_DURATION_SECONDS = 366 * 86400
 MIN_PERIOD_SECONDS = 0.1
@@ -25,6 +28,7 @@ NEW_VALUE_RANGES: dict[str, tuple[float, float]] = {
     "limits.idle_timeout_seconds": (1, 3600),
 }
 """Narrower than the types below, which must decode every value that a cluster has stored."""
+BOUND_WORDS = {"ge": "at least", "gt": "above", "le": "at most", "lt": "below"}
 
 Redundancy = Literal["replicated", "coded"]
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
@@ -59,11 +63,19 @@ class LimitSettings(msgspec.Struct, frozen=True):
     idle_timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 60
 
 
+class RecoverySettings(msgspec.Struct, frozen=True):
+    timeout_seconds: Annotated[float, msgspec.Meta(ge=1, le=MAX_DURATION_SECONDS)] | None = None
+    """After this wait, a quorum with current disks recovers without the silent nodes. That saves
+    an operator's declaration, but loses commits if silent nodes and undetectably old disks exceed
+    f together. Set it if no machine is ever restored from a snapshot (journal/absent-nodes.md)."""
+
+
 class Settings(msgspec.Struct, frozen=True):
     round: RoundSettings = RoundSettings()
     aggregation: AggregationSettings = AggregationSettings()
     storage: StorageSettings = StorageSettings()
     limits: LimitSettings = LimitSettings()
+    recovery: RecoverySettings = RecoverySettings()
 
 
 def flatten_settings(settings: Settings) -> dict[str, Any]:
@@ -83,11 +95,48 @@ def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Setti
                 f"unknown setting {name!r}; expected one of {', '.join(known_names)}",
             )
         section_name, key = name.split(".")
-        sections[section_name][key] = value
+        types = get_type_hints(type(getattr(settings, section_name)), include_extras=True)
+        sections[section_name][key] = _convert_value(name, value, types[key])
+    return msgspec.convert(sections, Settings)
+
+
+def _convert_value(name: str, value: Any, value_type: Any) -> Any:
     try:
-        return msgspec.convert(sections, Settings, strict=False)
+        return msgspec.convert(value, value_type, strict=False)
     except msgspec.ValidationError as error:
-        raise ApiError(ErrorCode.INVALID_SETTING, f"invalid setting: {error}") from error
+        raise ApiError(
+            ErrorCode.INVALID_SETTING,
+            f"invalid setting: {name} is {reprlib.repr(value)}; expected "
+            f"{_describe_type(inspect.type_info(value_type))}",
+        ) from error
+
+
+def _describe_type(value_type: inspect.Type) -> str:
+    match value_type:
+        case inspect.UnionType(types=types):
+            return ", or ".join(map(_describe_type, types))
+        case inspect.LiteralType(values=values):
+            return " or ".join(map(str, values))
+        case inspect.BoolType():
+            return "true or false"
+        case inspect.IntType() | inspect.FloatType():
+            bounds = " and ".join(
+                f"{words} {bound}"
+                for field, words in BOUND_WORDS.items()
+                if (bound := getattr(value_type, field)) is not None
+            )
+            kind = "an integer" if isinstance(value_type, inspect.IntType) else "a number"
+            return f"{kind} without a unit or a comma, {bounds}"
+    return "null"
+
+
+def check_task_settings(task: str, settings: Settings) -> None:
+    """Raise INVALID_SETTING for a value that only the default task has."""
+    if task != DEFAULT_TASK and settings.recovery != RecoverySettings():
+        raise ApiError(
+            ErrorCode.INVALID_SETTING,
+            f"recovery.timeout_seconds applies to the cluster; set it in the task {DEFAULT_TASK}",
+        )
 
 
 def apply_new_values(settings: Settings, overrides: Mapping[str, Any]) -> Settings:

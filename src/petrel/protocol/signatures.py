@@ -5,7 +5,7 @@ whitespace, ASCII escapes and no unsigned fields. Keys and signatures are hexade
 """
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -15,7 +15,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
+from petrel.protocol.signing_keys import SigningKey, select_public_keys
 
 Signed = TypeVar("Signed", Receipt, Manifest, RoundInfo, EndpointList)
 
@@ -62,6 +63,23 @@ def find_signer(body: bytes, document: Signed, public_keys: Iterable[str]) -> st
         with suppress(InvalidSignature):
             Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(signature, message)
             return public_key
+    return None
+
+
+def find_signing_round(
+    body: bytes, document: Signed, first_keys: Sequence[str], successors: Sequence[SigningKey]
+) -> int | None:
+    """Return a round whose key signed the document.
+
+    That is its own, except that a later key signs a retraction which follows a restore.
+    """
+    rounds = [document.round]
+    if isinstance(document, Manifest) and document.find_retraction(document.parent_version or 0):
+        first_rounds = (key.first_round for key in successors)
+        rounds += sorted((first for first in first_rounds if first > document.round), reverse=True)
+    for round_number in rounds:
+        if find_signer(body, document, select_public_keys(first_keys, successors, round_number)):
+            return round_number
     return None
 
 

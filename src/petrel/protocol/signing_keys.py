@@ -15,6 +15,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from petrel.protocol.tasks import DEFAULT_TASK
+
 ALGORITHM = ec.ECDSA(hashes.SHA256())
 AUTHORITY_SUBJECT_PATTERN = re.compile(r"CN=Petrel (\S+) public authority")
 
@@ -24,12 +26,13 @@ class ClusterAuthority(NamedTuple):
     public_key: ec.EllipticCurvePublicKey
 
 
-class SigningKey(msgspec.Struct, frozen=True):
-    """It alone signs the documents of `first_round` and later rounds, until its successor's."""
+class SigningKey(msgspec.Struct, frozen=True, omit_defaults=True):
+    """It alone signs the documents of `task` from `first_round` until its successor's."""
 
     first_round: int
     public_key: str
     endorsement: str
+    task: str = DEFAULT_TASK
 
 
 class SeenKey(msgspec.Struct, frozen=True):
@@ -40,16 +43,19 @@ class SeenKey(msgspec.Struct, frozen=True):
 
 
 def endorse_key(
-    authority_key: ec.EllipticCurvePrivateKey, first_round: int, public_key: str
+    authority_key: ec.EllipticCurvePrivateKey,
+    first_round: int,
+    public_key: str,
+    task: str = DEFAULT_TASK,
 ) -> SigningKey:
-    signature = authority_key.sign(_build_message(first_round, public_key), ALGORITHM)
-    return SigningKey(first_round, public_key, signature.hex())
+    signature = authority_key.sign(_build_message(first_round, public_key, task), ALGORITHM)
+    return SigningKey(first_round, public_key, signature.hex(), task)
 
 
 def is_endorsed(key: SigningKey, ca_certificate: str) -> bool:
     """`ca_certificate` is the PEM text of a credentials file."""
     if authority := find_cluster_authority(ca_certificate):
-        message = _build_message(key.first_round, key.public_key)
+        message = _build_message(key.first_round, key.public_key, key.task)
         with suppress(InvalidSignature, ValueError):
             authority.public_key.verify(bytes.fromhex(key.endorsement), message, ALGORITHM)
             return True
@@ -86,6 +92,7 @@ def select_public_keys(
     return [max(current, key=lambda key: key.first_round).public_key] if current else first_keys
 
 
-def _build_message(first_round: int, public_key: str) -> bytes:
+def _build_message(first_round: int, public_key: str, task: str) -> bytes:
     """It starts with text, so that it is never a valid certificate."""
-    return f"Petrel-Signing-Key\n{first_round}\n{public_key}".encode()
+    suffix = "" if task == DEFAULT_TASK else f"\n{task}"
+    return f"Petrel-Signing-Key{suffix}\n{first_round}\n{public_key}".encode()

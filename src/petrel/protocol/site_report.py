@@ -8,7 +8,7 @@ from petrel.protocol.messages import Receipt
 
 MAX_REPORTED_ROUND_COUNT = 48
 
-ProblemKind = Literal["shuffled", "swapped", "inverted", "constant", "uncorrelated"]
+ProblemKind = Literal["shuffled", "swapped", "inverted", "constant", "uncorrelated", "sparse"]
 
 
 class UploadProblem(Struct, frozen=True):

@@ -20,7 +20,7 @@ from petrel.protocol import votes
 from petrel.protocol.codes import NAN_CODE, Codes, convert_to_float16
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.teacher_files import build_labels_header
-from petrel.protocol.votes import Probabilities, Rows
+from petrel.protocol.votes import Probabilities
 
 CODES_MEDIA_TYPE = "application/vnd.petrel.codes"
 CODES_MAGIC = b"PETRELC1"
@@ -55,7 +55,7 @@ class BodyHeader:
             row_count = block_count * votes.RANGE_SIZE + (image_count + 1) // 2
         return self.size + row_count * self.dtype.itemsize * len(self.finding_indices)
 
-    def decode_values(self, data: bytes, images: range) -> Probabilities | Codes:
+    def decode_values(self, data: bytes | memoryview, images: range) -> Probabilities | Codes:
         """Return one block [finding, image]; raise ApiError for an invalid value."""
         rows = np.frombuffer(data, self.dtype).reshape(len(images), len(self.finding_indices))
         if self.dtype.kind == "f":
@@ -66,30 +66,20 @@ class BodyHeader:
         codes[self.finding_indices] = rows.T
         return codes
 
-    def decode_votes(self, data: bytes, images: range) -> Rows:
-        """Return one block's rows [finding, byte]; raise ApiError for an invalid range."""
-        shape = (votes.get_row_size(len(images)), len(self.finding_indices))
-        rows = np.empty((self.shape[1], shape[0]), np.uint8)
-        sent_rows = np.frombuffer(data, np.uint8).reshape(shape).T
-        if len(sent_rows) < len(rows):
-            # The vote digest must not depend on whether the sender omitted its abstained rows.
-            _, _, is_version_2 = votes.decode_ranges(votes.get_ranges(sent_rows))
-            rows[:] = votes.build_abstained_row(len(images), 2 if is_version_2.all() else 1)
-        rows[self.finding_indices] = sent_rows
-        _, stops, _ = votes.decode_ranges(votes.get_ranges(rows))
-        if (is_invalid := stops > votes.MAX_POSITION).any():
-            raise ApiError(
-                ErrorCode.INVALID_VALUE,
-                f"the range of column {is_invalid.argmax()} in the block from row {images.start} "
-                f"is invalid; expected start <= stop <= {votes.MAX_POSITION}",
-            )
-        return rows
-
     def restore_votes(self, stored_slice: memoryview, images: range) -> bytes:
         """Return the bytes of the body from which the slice of `images` was read."""
         rows = np.frombuffer(stored_slice, np.uint8).reshape(self.shape[1], -1)
         has_range = images.start % self._block_image_count == 0
         return rows[self.finding_indices, 0 if has_range else votes.RANGE_SIZE :].T.tobytes()
+
+
+def create_upgrade_error(cause: str) -> ApiError:
+    """Every released SDK knows this code, and shows the detail without a retry."""
+    return ApiError(
+        ErrorCode.INVALID_FORMAT,
+        f"{cause}. Nothing was saved. Upgrade the Petrel SDK to 0.5.0 or later, keep its state "
+        "directory, and upload again",
+    )
 
 
 def get_max_body_size(image_count: int, finding_count: int) -> int:
@@ -105,10 +95,7 @@ def build_codes_body(codes: Codes) -> bytes:
 
 
 def build_votes_body(
-    probabilities: Probabilities,
-    rounding_phase: int = 0,
-    vote_version: int = votes.VOTE_VERSION,
-    salt: bytes = b"",
+    probabilities: Probabilities, rounding_phase: int = 0, salt: bytes = b""
 ) -> bytes:
     """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
     is_contained = ~votes.find_abstained_rows(probabilities)
@@ -116,7 +103,7 @@ def build_votes_body(
     step = votes.get_block_image_count(*probabilities.shape[::-1])
     for start in range(0, probabilities.shape[1], step):
         block = probabilities[is_contained, start : start + step]
-        parts.append(votes.encode_block(block, rounding_phase, vote_version).T.tobytes())
+        parts.append(votes.encode_block(block, rounding_phase).T.tobytes())
     return b"".join(parts)
 
 

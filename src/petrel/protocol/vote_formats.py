@@ -11,19 +11,17 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol import split_rows, votes
+from petrel.protocol import vote_version_1, votes
 from petrel.protocol._vote_packing import fill_pairs
+from petrel.protocol._vote_rows import add_vote_counts, fill_selection
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, decode_codes, encode_by_finding
 from petrel.protocol.votes import (
     RANGE_SIZE,
-    VOTE_VERSION,
-    FixedRanges,
     Phases,
     Probabilities,
     Rows,
     Thresholds,
-    VoteVersions,
 )
 
 Floats = NDArray[np.float32]
@@ -41,28 +39,20 @@ class _Format(ABC):
         )
         return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
 
-    def encode_block(
-        self,
-        values: Probabilities | Codes,
-        phases: Phases = 0,
-        versions: VoteVersions = VOTE_VERSION,
-        fixed_ranges: FixedRanges | None = None,
-    ) -> Rows:
-        return self.encode_blocks([values], phases, versions, fixed_ranges)[0]
+    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
+        return self.encode_blocks([values], phases)[0]
 
     @abstractmethod
-    def encode_blocks(
-        self,
-        blocks: Sequence[Probabilities | Codes],
-        phases: Phases,
-        versions: VoteVersions = VOTE_VERSION,
-        fixed_ranges: FixedRanges | None = None,
-    ) -> list[Rows]:
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
         """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
 
     @abstractmethod
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
         """Return what `build_sample` needs of one slice."""
+
+    @abstractmethod
+    def count_votes(self, rows: Rows, image_count: int, counts: Indices) -> None:
+        """Add to `counts` the votes of each row of a slice, without its abstentions."""
 
     @abstractmethod
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
@@ -90,19 +80,9 @@ class FourBitFormat(_Format):
     def get_sample_row_size(self, image_count: int) -> int:
         return SAMPLE_HEADER_SIZE + image_count
 
-    def encode_blocks(
-        self,
-        blocks: Sequence[Probabilities | Codes],
-        phases: Phases,
-        versions: VoteVersions = VOTE_VERSION,
-        fixed_ranges: FixedRanges | None = None,
-    ) -> list[Rows]:
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
         probabilities = list(map(_convert_to_probabilities, blocks))
-        encoded = votes.encode_blocks(probabilities, phases, versions, pack_votes, fixed_ranges)
-        if fixed_ranges is not None:
-            for index, ranges in enumerate(fixed_ranges.reshape(len(blocks), -1)):
-                split_rows.encode_split_rows(encoded[index], probabilities[index], ranges)
-        return encoded
+        return votes.encode_blocks(probabilities, phases, pack_votes)
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         """Return a C-contiguous part of `rows`."""
@@ -112,16 +92,21 @@ class FourBitFormat(_Format):
 
     def read_tile(self, rows: Rows) -> tuple[Codes, Floats]:
         """Return the `votes` and `levels` of `combine_shard`."""
-        return rows[..., RANGE_SIZE:], split_rows.compute_row_levels(votes.get_ranges(rows))
+        return rows[..., RANGE_SIZE:], self._compute_levels(votes.get_ranges(rows))
 
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
-        selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
-        return np.concatenate([rows[..., :RANGE_SIZE], selected], axis=-1)
+        selection = np.empty((*rows.shape[:-1], RANGE_SIZE + len(image_indices)), np.uint8)
+        indices = np.ascontiguousarray(image_indices, np.int64)
+        fill_selection(np.ascontiguousarray(rows), rows.shape[-1], indices, selection)
+        return selection
+
+    def count_votes(self, rows: Rows, image_count: int, counts: Indices) -> None:
+        add_vote_counts(rows, image_count, counts)
 
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
         ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
         selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
-        levels = split_rows.compute_row_levels(ranges)
+        levels = self._compute_levels(ranges)
         counts = [part.shape[-1] - RANGE_SIZE for part in parts]
         tables = np.arange(0, levels.size, levels.shape[-1]).reshape(levels.shape[:-1])
         logits = levels.take(tables.repeat(counts, axis=-1) + selected)
@@ -137,6 +122,17 @@ class FourBitFormat(_Format):
         lowest, steps = _read_sample_header(rows)
         indices = np.append(np.arange(NAN_CODE), np.nan).astype(np.float32)
         return rows[..., SAMPLE_HEADER_SIZE:], lowest + steps * indices
+
+    def _compute_levels(self, ranges: NDArray[np.uint16]) -> Floats:
+        return votes.compute_levels(ranges)
+
+
+@dataclass(frozen=True)
+class MigratedFourBitFormat(FourBitFormat):
+    """The rounds that releases 0.2.0 to 0.4.0 opened can also have rows of vote version 1."""
+
+    def _compute_levels(self, ranges: NDArray[np.uint16]) -> Floats:
+        return vote_version_1.compute_stored_levels(ranges)
 
 
 @dataclass(frozen=True)
@@ -154,13 +150,7 @@ class EightBitFormat(_Format):
     def get_sample_row_size(self, image_count: int) -> int:
         return image_count
 
-    def encode_blocks(
-        self,
-        blocks: Sequence[Probabilities | Codes],
-        phases: Phases,
-        versions: VoteVersions = VOTE_VERSION,
-        fixed_ranges: FixedRanges | None = None,
-    ) -> list[Rows]:
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
         return [
             values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
             for values in blocks
@@ -175,6 +165,9 @@ class EightBitFormat(_Format):
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
         return rows.take(image_indices, axis=-1)
 
+    def count_votes(self, rows: Rows, image_count: int, counts: Indices) -> None:
+        counts += np.count_nonzero(rows != NAN_CODE, axis=1)
+
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
         return np.concatenate(parts, axis=-1)
 
@@ -184,7 +177,11 @@ class EightBitFormat(_Format):
 
 VoteFormat = FourBitFormat | EightBitFormat
 FOUR_BIT_FORMAT, EIGHT_BIT_FORMAT = FourBitFormat(), EightBitFormat()
-VOTE_FORMATS: dict[int, VoteFormat] = {1: EIGHT_BIT_FORMAT, 2: FOUR_BIT_FORMAT}
+VOTE_FORMATS: dict[int, VoteFormat] = {
+    1: EIGHT_BIT_FORMAT,
+    2: MigratedFourBitFormat(),
+    3: FOUR_BIT_FORMAT,
+}
 """By a round's `code_table_version`."""
 
 

@@ -2,8 +2,8 @@
 
 A *row* is one finding's votes on consecutive images of a block: RANGE_SIZE bytes with the range,
 then one byte per pair of images, the first in the low bits. A range is two *positions*: logits in
-units of 1/256 of an 8-bit code. Their order gives the row's *vote version*, which selects its
-levels: version 1 stores (start, stop), and version 2 stores (stop + 1, start).
+units of 1/256 of an 8-bit code. It is stored as (stop + 1, start). The ascending order marks the
+rows of `petrel.protocol.vote_version_1`.
 
 Each site shifts its ranges by its *rounding phase*. Sites that agree would otherwise have the same
 levels, and rounding errors that no average removes (journal/rounding-phases.md).
@@ -27,14 +27,9 @@ Probabilities = NDArray[np.float16]
 Thresholds = NDArray[np.int16]
 Phases = int | NDArray[np.int64]
 """One rounding phase, or one for each row."""
-VoteVersions = int | NDArray[np.int64]
-"""One vote version, or one for each row."""
-FixedRanges = NDArray[np.void]
-"""One record of `create_fixed_ranges` for each row."""
 VotePacker = Callable[[Probabilities, Thresholds], Rows]
 
 VOTE_VERSION = 2
-"""The SDKs of releases 0.2.0 and 0.3.0 send version 1, which caps scores far from the range."""
 ABSTENTION = 15
 RANGE_SIZE = 4
 RANGE_IMAGE_COUNT = 128
@@ -43,7 +38,6 @@ POSITIONS_PER_CODE = 256
 MAX_POSITION = MAX_CODE * POSITIONS_PER_CODE
 DEFAULT_RANGE = (10837, 43349)
 """Logits -9 and 0, for a block in which the site abstains on every range image."""
-NO_FIXED_RANGE = -1
 MIN_WIDE_RANGE = 9 * POSITIONS_PER_CODE
 """From this width on, votes depend only on 8-bit codes, so bodies of either precision agree."""
 LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.float32) / 9
@@ -51,8 +45,8 @@ LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.fl
 START_VOTE, STOP_VOTE = 2, 11
 """The votes whose levels are the ends of the range."""
 FIXED_POSITIONS = np.array([85, 113, 141, 169, 197, 232]) * POSITIONS_PER_CODE
-"""Logits -6, -4, -2, 0, 2 and 4.4. In version 2, the six highest levels are at least these, and
-the six lowest at most these. So any score from logit -7 up is near a level, whatever the range."""
+"""Logits -6, -4, -2, 0, 2 and 4.4. The six highest levels are at least these, and the six lowest
+at most these. So any score from logit -7 up is near a level, whatever the range."""
 MAX_EXTENDED_STOP, FULLY_EXTENDED_WIDTH = 158 * POSITIONS_PER_CODE, 56 * POSITIONS_PER_CODE
 """Logit -0.8, and 4 logits. A range extends upward by up to a third of its width, but not beyond
 the first. Ranges narrower than the second extend by a smaller share."""
@@ -95,19 +89,6 @@ def list_range_images(image_count: int, finding_count: int) -> NDArray[np.int64]
     return np.concatenate([i + list_range_indices(min(step, image_count - i)) for i in starts])
 
 
-def create_fixed_ranges(image_count: int, finding_count: int) -> FixedRanges:
-    """Return records [block, finding] that fix no range yet.
-
-    `header` is a range as stored, which replaces that of the range images, or NO_FIXED_RANGE.
-    In a row of `petrel.protocol.split_rows`, `range_indices` selects each image's range.
-    """
-    step = get_block_image_count(image_count, finding_count)
-    dtype = np.dtype([("header", np.int32, 2), ("range_indices", np.uint8, step)])
-    records = np.zeros((-(-image_count // step), finding_count), dtype)
-    records["header"] = NO_FIXED_RANGE
-    return records
-
-
 def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     """Return [row, pair]: how many of the row's `thresholds` each bit pattern reaches."""
     patterns = np.bitwise_and(probabilities.view(np.int16), 0x7FFF, order="C")
@@ -119,30 +100,18 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     return np.asarray(pairs | pairs >> 4, np.uint8)
 
 
-def encode_block(
-    probabilities: Probabilities, phases: Phases = 0, versions: VoteVersions = VOTE_VERSION
-) -> Rows:
+def encode_block(probabilities: Probabilities, phases: Phases = 0) -> Rows:
     """Return the rows of one block's `probabilities` [row, image], each in [0, 1] or NaN."""
-    return encode_blocks([probabilities], phases, versions, pack_votes)[0]
+    return encode_blocks([probabilities], phases, pack_votes)[0]
 
 
-def encode_blocks(
-    blocks: Sequence[Probabilities],
-    phases: Phases,
-    versions: VoteVersions,
-    pack: VotePacker,
-    fixed_ranges: FixedRanges | None = None,
-) -> list[Rows]:
+def encode_blocks(blocks: Sequence[Probabilities], phases: Phases, pack: VotePacker) -> list[Rows]:
     """Like `encode_block`, for blocks of one shape, which share the many small NumPy calls."""
     indices = list_range_indices(blocks[0].shape[1])
     shape = (len(blocks), len(blocks[0]))
     row_phases = np.broadcast_to(phases, shape).reshape(-1, 1)
-    row_versions = np.broadcast_to(versions, shape).reshape(-1, 1)
     range_scores = np.concatenate([block[:, indices] for block in blocks])
-    ranges = _compute_ranges(range_scores, row_phases, row_versions)
-    if fixed_ranges is not None:
-        fixed = fixed_ranges["header"].reshape(ranges.shape)
-        ranges = np.where(fixed == NO_FIXED_RANGE, ranges, fixed).astype("<u2")
+    ranges = _compute_ranges(range_scores, row_phases)
     thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
     headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
     return [
@@ -151,12 +120,13 @@ def encode_blocks(
     ]
 
 
-def build_abstained_row(image_count: int, version: int = VOTE_VERSION) -> Rows:
-    """Return what `encode_block` gives for a row of NaN."""
+@lru_cache(maxsize=16)
+def build_abstained_row(image_count: int) -> Rows:
+    """Return what `encode_block` gives for a row of NaN. The result is read-only."""
     row = np.full(get_row_size(image_count), ABSTENTION << 4 | ABSTENTION, np.uint8)
-    range_ = np.array(DEFAULT_RANGE, "<u2")
-    row[:RANGE_SIZE] = (range_ if version == 1 else _mark_version_2(range_)).view(np.uint8)
+    row[:RANGE_SIZE] = _encode_ranges(np.array(DEFAULT_RANGE)).view(np.uint8)
     row[-1] >>= image_count % 2 * 4
+    row.flags.writeable = False
     return row
 
 
@@ -176,13 +146,13 @@ def get_ranges(rows: Rows) -> NDArray[np.uint16]:
     return np.ascontiguousarray(rows[..., :RANGE_SIZE]).view("<u2")
 
 
-def decode_ranges(
-    ranges: NDArray[np.uint16],
-) -> tuple[NDArray[np.uint16], NDArray[np.uint16], NDArray[np.bool_]]:
-    """Return the starts and the stops of stored `ranges`, and whether each has vote version 2."""
-    first, second = ranges[..., 0], ranges[..., 1]
-    is_version_2 = first > second
-    return np.minimum(first, second), np.maximum(first, second) - is_version_2, is_version_2
+def decode_ranges(ranges: NDArray[np.uint16]) -> tuple[NDArray[np.uint16], NDArray[np.uint16]]:
+    """Return the starts and the stops of stored `ranges`."""
+    return ranges[..., 1], ranges[..., 0] - np.uint16(1)
+
+
+def select_version_1(ranges: NDArray[np.uint16]) -> NDArray[np.bool_]:
+    return ranges[..., 0] <= ranges[..., 1]
 
 
 def get_votes(pairs: Rows, image_indices: NDArray[np.integer]) -> NDArray[np.uint8]:
@@ -193,10 +163,14 @@ def get_votes(pairs: Rows, image_indices: NDArray[np.integer]) -> NDArray[np.uin
 
 def compute_levels(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
     """Return [..., 16]: the logit of each vote, and NaN for ABSTENTION."""
-    levels = _compute_level_positions(ranges)
-    levels *= np.float32(1 / (POSITIONS_PER_CODE * CODES_PER_LOGIT))
-    levels += MIN_LOGIT
-    return levels
+    return convert_to_logits(_compute_level_positions(ranges))
+
+
+def convert_to_logits(positions: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Overwrites `positions`."""
+    positions *= np.float32(1 / (POSITIONS_PER_CODE * CODES_PER_LOGIT))
+    positions += MIN_LOGIT
+    return positions
 
 
 def convert_to_positions(probabilities: Probabilities) -> NDArray[np.int32]:
@@ -225,9 +199,7 @@ def _get_first_patterns() -> Thresholds:
     return _get_positions().searchsorted(np.arange(MAX_POSITION + 2)).astype(np.int16)
 
 
-def _compute_ranges(
-    probabilities: Probabilities, phases: NDArray[np.int64], versions: NDArray[np.int64]
-) -> NDArray[np.uint16]:
+def _compute_ranges(probabilities: Probabilities, phases: NDArray[np.int64]) -> NDArray[np.uint16]:
     """Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range."""
     patterns = np.sort((probabilities.view(np.int16) & 0x7FFF).astype(np.int32, order="C"))
     counts = (patterns <= ONE_BITS).sum(axis=1, keepdims=True)
@@ -235,12 +207,11 @@ def _compute_ranges(
     ranges = _get_positions().take(patterns[np.arange(len(ranks))[:, None], ranks], mode="clip")
     rounded = _round_to_codes(ranges)
     ranges = np.where(rounded[:, 1:] - rounded[:, :1] >= MIN_WIDE_RANGE, rounded, ranges)
-    ranges = np.where(versions == 1, ranges, _extend_ranges(ranges))
-    ranges = np.where(counts > 0, _shift_ranges(ranges, phases), DEFAULT_RANGE)
-    return np.where(versions == 1, ranges, _mark_version_2(ranges)).astype("<u2")
+    ranges = _shift_ranges(_extend_ranges(ranges), phases)
+    return _encode_ranges(np.where(counts > 0, ranges, DEFAULT_RANGE))
 
 
-def _mark_version_2(ranges: NDArray[np.integer]) -> NDArray[np.uint16]:
+def _encode_ranges(ranges: NDArray[np.integer]) -> NDArray[np.uint16]:
     return np.asarray(np.add(ranges[..., ::-1], (1, 0)), "<u2")
 
 
@@ -274,18 +245,15 @@ def _shift_ranges(ranges: NDArray[np.int32], phases: NDArray[np.int64]) -> NDArr
 
 def _compute_level_positions(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
     """The outer levels reach toward the limits, for rare scores that no range image had."""
-    *ends, is_version_2 = decode_ranges(ranges)
-    starts, stops = (positions.astype(np.float32) for positions in ends)
+    starts, stops = (positions.astype(np.float32) for positions in decode_ranges(ranges))
     levels = (stops - starts)[..., None] * LEVEL_OFFSETS
     levels += starts[..., None]
     levels[..., 0] = np.minimum(levels[..., 0], starts - starts / 3)
-    bounded, count = levels.copy(), len(FIXED_POSITIONS)
-    lowest, highest = bounded[..., :count], bounded[..., ABSTENTION - count : ABSTENTION]
+    count = len(FIXED_POSITIONS)
+    lowest, highest = levels[..., :count], levels[..., ABSTENTION - count : ABSTENTION]
     np.minimum(lowest, FIXED_POSITIONS, out=lowest)
     np.maximum(highest, FIXED_POSITIONS, out=highest)
-    levels[..., 13] = np.maximum(levels[..., 13], stops + (MAX_POSITION - stops) / 6)
-    levels[..., 14] = np.maximum(levels[..., 14], stops + (MAX_POSITION - stops) / 2)
-    return np.where(is_version_2[..., None], bounded, levels).clip(0, MAX_POSITION)
+    return levels.clip(0, MAX_POSITION)
 
 
 def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
@@ -294,7 +262,7 @@ def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
     midpoints = (levels[:, :-1] + levels[:, 1:]).astype(np.int32) // 2
     half_code = POSITIONS_PER_CODE // 2
     code_boundaries = _round_to_codes(midpoints + half_code) - half_code
-    starts, stops, _ = decode_ranges(ranges)
+    starts, stops = decode_ranges(ranges)
     is_wide = (stops - starts >= MIN_WIDE_RANGE)[:, None]
     thresholds = np.full((len(ranges), ABSTENTION), ONE_BITS + 1, np.int16)
     boundaries = np.where(is_wide, code_boundaries, midpoints + 1)

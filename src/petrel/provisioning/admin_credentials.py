@@ -5,13 +5,12 @@ from pathlib import Path
 
 import msgspec
 
-from petrel.client.endpoint_list import EndpointStore
 from petrel.client.errors import ProblemError
+from petrel.client.network.endpoint_list import EndpointStore
 from petrel.client.operator import OperatorClient
 from petrel.client.state import StateDirectory
 from petrel.files.atomic_writes import replace_private_file
-from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
-from petrel.protocol.cluster_key import find_cluster_key
+from petrel.metadata.cluster.bootstrap import FIRST_OPERATOR_NAME
 from petrel.protocol.credentials import (
     Credentials,
     CredentialsError,
@@ -19,6 +18,8 @@ from petrel.protocol.credentials import (
     read_credentials,
 )
 from petrel.protocol.errors import ErrorCode
+from petrel.protocol.operator.cluster_key import find_cluster_key
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.provisioning import cluster_directory
 from petrel.provisioning.certificate_files import read_certificates
 from petrel.server.config import NodeDirectory
@@ -50,7 +51,9 @@ def replace_operator_tokens(
     reviewed_urls = EndpointStore(credentials, StateDirectory()).adopt_rollback_review()
     urls = list(dict.fromkeys([*credentials.endpoints, *reviewed_urls]))
     credentials = msgspec.structs.replace(credentials, endpoints=urls)
-    with OperatorClient(credentials, cluster_key=find_cluster_key(path, cluster_path)) as client:
+    with OperatorClient(
+        credentials, cluster_key=find_cluster_key(path, cluster_path), task=DEFAULT_TASK
+    ) as client:
         try:
             revoked_names = client.recover_operator(keep_other_tokens=keep_other_tokens)
         except ProblemError as error:

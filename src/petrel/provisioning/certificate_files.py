@@ -12,7 +12,7 @@ from petrel.files.atomic_writes import replace_private_file
 from petrel.protocol.credentials import read_credentials
 from petrel.provisioning import cluster_directory
 from petrel.provisioning.node_addresses import get_endpoint_host
-from petrel.rpc.addresses import get_expiry
+from petrel.rpc.reloading_context import get_expiry
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeDirectory
 

@@ -11,7 +11,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from petrel.protocol.proxy_images import SignedIndex, sign_index
 from petrel.protocol.signing_keys import SigningKey, endorse_key
+from petrel.protocol.tasks import DEFAULT_TASK
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 DEFAULT_VALIDITY_DAYS = 2 * 365
@@ -65,8 +67,13 @@ class Authority:
         )
         return _encode_pem(certificate, private_key)
 
-    def endorse_key(self, first_round: int, public_key: str) -> SigningKey:
-        return endorse_key(self._private_key, first_round, public_key)
+    def endorse_key(
+        self, first_round: int, public_key: str, task: str = DEFAULT_TASK
+    ) -> SigningKey:
+        return endorse_key(self._private_key, first_round, public_key, task)
+
+    def sign_index(self, index: SignedIndex) -> SignedIndex:
+        return sign_index(index, self._private_key)
 
     def renew_certificate(self, certificate_pem: bytes, validity_days: int) -> bytes | None:
         """Return the certificate with a new validity period, or None if another CA issued it.

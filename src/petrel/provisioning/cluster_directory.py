@@ -2,7 +2,7 @@
 
 admin.toml          the first operator's credentials
 authorities/        the site-facing and the peer certificate authority; no node needs their keys
-                    (peer.key is also the cluster key of petrel.protocol.cluster_key)
+                    (peer.key is also the cluster key of petrel.protocol.operator.cluster_key)
 image-ids.txt       the first proxy set's image IDs, if they are too large for a node directory
 node-0/, ...        the node directories of petrel.server.config
 node-I/removed      marks the directory of a node that `petrel node remove` has removed
@@ -19,13 +19,13 @@ import msgspec
 
 from petrel.files.atomic_writes import replace_private_file, write_private_file
 from petrel.files.directories import create_directory, sync_directory
-from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY, KEY_FILE
 from petrel.protocol.credentials import (
     Credentials,
     generate_token,
     hash_token,
     write_credentials,
 )
+from petrel.protocol.operator.cluster_key import AUTHORITY_DIRECTORY, KEY_FILE
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.settings import Settings
 from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS, Authority, CertifiedKey

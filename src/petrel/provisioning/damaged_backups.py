@@ -7,15 +7,19 @@ from pathlib import Path
 
 import msgspec
 
-from petrel.client.backup_directory import BackupDirectory, BackupError
+from petrel.client.operator.backup_directory import BackupDirectory, BackupError
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import forks, records
-from petrel.metadata.publication import get_first_kept_version, get_latest_teacher, list_versions
+from petrel.metadata import records
 from petrel.metadata.records import ArchivePage, KeyRun, ReceiptArchive, Version
-from petrel.protocol.admin_messages import LostHistory
+from petrel.metadata.teachers.publication import (
+    get_first_kept_version,
+    get_latest_teacher,
+    list_versions,
+)
 from petrel.protocol.messages import Receipt
+from petrel.protocol.recovery.forks import LostHistory
 from petrel.server.blobs.archive import get_page_name, list_pointers
-from petrel.server.blobs.key_index import get_run_name
+from petrel.server.blobs.key_index import get_partition, get_run_name
 from petrel.server.blobs.patch_chains import apply_chain, find_chain
 from petrel.server.blobs.receipts import ENCRYPTION_PURPOSE, compute_key_digests
 from petrel.server.blobs.reconciler import list_version_blobs
@@ -89,16 +93,17 @@ def salvage_backup(
         elif name.kind != "keys":
             _require_dispensable(backup, snapshot, name)
             salvage.losses[str(name)] = _describe_loss(name, number)
-    runs, previous_round = [], 0
+    runs: list[KeyRun] = []
     for run in snapshot.get(records.KEY_INDEX) or []:
         if get_run_name(run) in damaged_names:
+            previous_round = max([0, *{each.last_round for each in runs} - {run.last_round}])
             rounds = range(previous_round + 1, run.last_round + 1)
-            content = _rebuild_key_run(backup, keyring, intact_names, rounds)
+            content = _rebuild_key_run(backup, keyring, intact_names, rounds, get_partition(run))
             entry_count = len(content) // key_runs.ENTRY_DTYPE.itemsize
-            run = KeyRun(run.last_round, entry_count, hashlib.sha256(content).hexdigest())
+            sha256 = hashlib.sha256(content).hexdigest()
+            run = msgspec.structs.replace(run, entry_count=entry_count, sha256=sha256)
             salvage.rebuilt_files[str(get_run_name(run))] = content
         runs.append(run)
-        previous_round = run.last_round
     changes.put(records.KEY_INDEX, "", runs)
     _record_lost_pages(changes, salvage)
     _describe_broken_chains(versions, salvage)
@@ -155,13 +160,18 @@ def _require_dispensable(backup: BackupDirectory, snapshot: Snapshot, name: Blob
     )
     if any(p.image_keys_sha256 == name.sha256 and p.number >= first_number for p in proxy_sets):
         raise BackupError(
-            f"{backup.get_file_path(str(name))} is damaged, and no round can be combined without "
-            "it. Copy the file of that name from another backup, or from data/blobs of any node"
+            f"{backup.get_file_location(str(name))} is damaged, and no round can be combined "
+            "without it. Copy the file of that name from another backup, or from data/blobs of any "
+            "node"
         )
 
 
 def _rebuild_key_run(
-    backup: BackupDirectory, keyring: Keyring, intact_names: list[BlobName], rounds: range
+    backup: BackupDirectory,
+    keyring: Keyring,
+    intact_names: list[BlobName],
+    rounds: range,
+    partition: key_runs.Partition,
 ) -> bytes:
     """A run is derived from the receipts of its rounds."""
     entries = []
@@ -172,7 +182,8 @@ def _rebuild_key_run(
                 document = keyring.unseal(ENCRYPTION_PURPOSE, encrypted)
                 receipt = msgspec.json.decode(document, type=Receipt)
                 digests = compute_key_digests(keyring, receipt.site, receipt.idempotency_key)
-                entries.append((select_generation(digests, receipt.round), receipt.round))
+                if partition.has_digest(digest := select_generation(digests, receipt.round)):
+                    entries.append((digest, receipt.round))
     return key_runs.create_run(entries)
 
 
@@ -184,5 +195,5 @@ def _record_lost_pages(changes: Transaction, salvage: Salvage) -> None:
         if latest and is_lost and first_version <= pointer.last_version:
             counted_rho = latest.manifest.privacy.cumulative_rho
             lost = LostHistory(first_version, pointer.last_version, 0, None, counted_rho, 0.0)
-            changes.put(records.LOST_HISTORIES, forks.get_name(lost), lost)
+            changes.put(records.LOST_HISTORIES, lost.record_name, lost)
         first_version = pointer.last_version + 1

@@ -9,7 +9,8 @@ from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
 from petrel.files.directories import sync_directory
-from petrel.protocol.admin_messages import KeyGeneration, KeyStaging
+from petrel.protocol.operator.access import KeyGeneration, KeyStaging
+from petrel.protocol.tasks import DEFAULT_TASK, format_task_option
 from petrel.provisioning.cluster_directory import list_node_paths, read_authorities
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, NodeSecrets, read_secrets
 
@@ -52,6 +53,7 @@ def rotate_keys(
 ) -> tuple[KeyGeneration, datetime | None]:
     """Return the generation of the next round, and its time if an unfinished run generated it.
 
+    `client` is that of the default task. The other open tasks follow, each from its next round.
     Such a run is continued only at once, or with `should_continue`. The caller holds the
     directory's lock. Raises ConfigError if a finished rotation is pending, whose keys cannot be
     replaced because they already encrypt records.
@@ -64,9 +66,16 @@ def rotate_keys(
         is_recent = datetime.now(UTC) - unfinished.generated_at < MAX_UNFINISHED_AGE
         if not is_recent or unfinished.round_number != client.get_current_round().round:
             unfinished = None
+    other_tasks = [task.name for task in client.list_tasks()[1:] if task.closed_at is None]
     try:
         unfinished_key = unfinished.public_key if unfinished else None
+        for task in other_tasks:
+            with client.connect_to_task(task) as task_client:
+                _find_next_round(task_client, unfinished_key)
         generation = _commit_generation(cluster_path, client, unfinished_key)
+        for task in other_tasks:
+            with client.connect_to_task(task) as task_client:
+                _commit_generation(cluster_path, task_client, generation.signing_key.public_key)
         (cluster_path / UNFINISHED_ROTATION_FILE).unlink()
         sync_directory(cluster_path)
     except OSError as error:
@@ -80,17 +89,8 @@ def _commit_generation(
     cluster_path: Path, client: OperatorClient, unfinished_key: str | None
 ) -> KeyGeneration:
     while True:
-        next_round = client.get_current_round().round + 1
-        generations = client.list_key_generations()
-        if generations and (pending := generations[-1].signing_key).first_round >= next_round:
-            if pending.public_key == unfinished_key:
-                return generations[-1]
-            raise ConfigError(
-                "no keys were generated: those of an earlier rotation already apply from round "
-                f"{pending.first_round}, and are in every {SECRETS_FILE}. To replace them, repeat "
-                "this command once that round has opened; `petrel round abandon "
-                f"{next_round - 1}` opens it now, and discards the open round's uploads"
-            )
+        if (next_round := _find_next_round(client, unfinished_key)) is None:
+            return client.list_key_generations()[-1]
         may_reuse = read_newest_secrets(cluster_path).pairs[-1].public_key == unfinished_key
         pair = prepare_next_pair(cluster_path, client, may_reuse=may_reuse)
         if pair.public_key != unfinished_key:
@@ -99,7 +99,7 @@ def _commit_generation(
                 _UnfinishedRotation(unfinished_key, datetime.now(UTC), next_round - 1)
             )
             replace_private_file(cluster_path / UNFINISHED_ROTATION_FILE, content)
-        generation = endorse_generation(cluster_path, pair, next_round)
+        generation = endorse_generation(cluster_path, pair, next_round, client.task)
         try:
             client.rotate_keys(generation)
         except ProblemError:
@@ -107,6 +107,23 @@ def _commit_generation(
                 raise
         else:
             return generation
+
+
+def _find_next_round(client: OperatorClient, unfinished_key: str | None) -> int | None:
+    """Return None if `unfinished_key` applies from that round; raise ConfigError for another."""
+    next_round = client.get_current_round().round + 1
+    generations = client.list_key_generations()
+    if generations and (pending := generations[-1].signing_key).first_round >= next_round:
+        if pending.public_key == unfinished_key:
+            return None
+        raise ConfigError(
+            "no keys were generated: those of an earlier rotation already apply from round "
+            f"{pending.first_round}, and are in every {SECRETS_FILE}. To replace them, repeat "
+            "this command once that round has opened; `petrel round abandon "
+            f"{next_round - 1}{format_task_option(client.task)}` opens it now, and discards the "
+            "open round's uploads"
+        )
+    return next_round
 
 
 def _read_unfinished_rotation(cluster_path: Path) -> _UnfinishedRotation | None:
@@ -157,6 +174,19 @@ def _read_complete_secrets(cluster_path: Path, generations: list[KeyGeneration])
     return secrets
 
 
-def endorse_generation(cluster_path: Path, pair: KeyPair, first_round: int) -> KeyGeneration:
+def endorse_generation(
+    cluster_path: Path, pair: KeyPair, first_round: int, task: str = DEFAULT_TASK
+) -> KeyGeneration:
     authority = read_authorities(cluster_path).public
-    return KeyGeneration(pair.fingerprint, authority.endorse_key(first_round, pair.public_key))
+    return KeyGeneration(
+        pair.fingerprint, authority.endorse_key(first_round, pair.public_key, task)
+    )
+
+
+def endorse_for_task(
+    cluster_path: Path, generation: KeyGeneration, first_round: int, task: str
+) -> KeyGeneration:
+    """The public key comes from the directory, so a node cannot have its own endorsed."""
+    pairs = _read_complete_secrets(cluster_path, [generation]).pairs
+    pair = next(pair for pair in pairs if pair.fingerprint == generation.fingerprint)
+    return endorse_generation(cluster_path, pair, first_round, task)

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
-from petrel.protocol.node_messages import MAX_NODE_COUNT
+from petrel.protocol.operator.nodes import MAX_NODE_COUNT, REGION_PATTERN
 from petrel.rpc.addresses import EVERY_ADDRESS, NodeAddress, format_url, has_valid_labels
 from petrel.server.config import ConfigError
 
@@ -24,6 +24,7 @@ def plan_addresses(
     base_port: int,
     public_port: int | None = None,
     endpoints: Sequence[str] = (),
+    regions: Sequence[str] = (),
 ) -> list[NodeAddress]:
     """Give the i-th node of each host the ports from `base_port` + 10i. Raises ConfigError.
 
@@ -38,6 +39,10 @@ def plan_addresses(
         raise ConfigError(f"base port {base_port} puts the ports of some nodes above {MAX_PORT}")
     if endpoints and len(endpoints) != len(hosts):
         raise ConfigError(f"got {len(endpoints)} endpoints; expected {len(hosts)}, one per node")
+    if regions and len(regions) != len(hosts):
+        raise ConfigError(f"got {len(regions)} regions; expected {len(hosts)}, one per node")
+    for region in regions:
+        check_region(region)
     addresses = []
     for index, host in enumerate(hosts):
         port = base_port + PORTS_PER_NODE * machines[:index].count(machines[index])
@@ -50,11 +55,23 @@ def plan_addresses(
             or not _is_host(match["host"].strip("[]"))
         ):
             raise ConfigError(f"endpoint {endpoint!r} is invalid; expected https://HOST[:PORT]")
-        addresses.append(NodeAddress(endpoint, host, site_port, port + 1, port + 2, port + 3))
+        region = regions[index] if regions else ""
+        addresses.append(
+            NodeAddress(endpoint, host, site_port, port + 1, port + 2, port + 3, region)
+        )
     sockets = {socket for node in addresses for socket in node.sockets}
     if len(sockets) < 4 * len(addresses):
         raise ConfigError(f"public port {public_port} would be bound twice on one host")
     return addresses
+
+
+def check_region(region: str) -> None:
+    """Raises ConfigError."""
+    if not re.fullmatch(REGION_PATTERN, region):
+        raise ConfigError(
+            f"region {region!r} is invalid; expected 1 to 63 ASCII letters, digits, '.', '_' or "
+            "'-', starting with a letter or a digit"
+        )
 
 
 def _is_host(host: str) -> bool:

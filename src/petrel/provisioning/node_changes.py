@@ -23,7 +23,10 @@ REMOVING_FILE = "removing"
 
 
 def plan_node_address(
-    addresses: Sequence[NodeAddress], host: str | None, endpoint: str | None
+    addresses: Sequence[NodeAddress],
+    host: str | None,
+    endpoint: str | None,
+    region: str | None = None,
 ) -> NodeAddress:
     """Return the next node's address, with ports in the others' pattern. Raises ConfigError."""
     first = addresses[0]
@@ -37,7 +40,8 @@ def plan_node_address(
     has_public_port = is_new_host and first.public_port != first.peer_port - 1
     public_port = first.public_port if has_public_port else None
     endpoints = [endpoint] if endpoint else []
-    return node_addresses.plan_addresses([host], base_port, public_port, endpoints)[0]
+    regions = [] if region is None else [region]
+    return node_addresses.plan_addresses([host], base_port, public_port, endpoints, regions)[0]
 
 
 def create_node_directory(
@@ -113,12 +117,15 @@ def reset_node_list(cluster_path: Path, known_addresses: Sequence[NodeAddress]) 
     """Make the current node directories the founders of a new history. Raises ConfigError.
 
     The other IDs of `known_addresses` become removed nodes, even if their directories are erased.
+    Its regions replace those of the directories.
     """
     nodes = [NodeDirectory(path) for path in list_node_paths(cluster_path)]
     paths = cluster_path.glob(f"node-*/{config.CONFIG_FILE}")
     configs: list[NodeConfig] = [NodeDirectory(path.parent).config for path in paths]
     addresses = max((each.nodes for each in configs), key=len)
     addresses = [*addresses, *known_addresses[len(addresses) :]]
+    for index, known in enumerate(known_addresses):
+        addresses[index] = replace(addresses[index], region=known.region)
     removed_nodes = set(range(len(addresses))) - {node.config.node_index for node in nodes}
     has_changed = bool(removed_nodes) or any(each.node_list_version != 1 for each in configs)
     for node in nodes:

@@ -25,10 +25,13 @@ def create_synthetic_proxy_set(image_count: int, finding_count: int) -> ProxySet
 
 
 def read_proxy_set(
-    path: Path, options: ColumnOptions, findings: Sequence[str] = ()
+    path: Path,
+    options: ColumnOptions,
+    findings: Sequence[str] = (),
+    allow_irregular_ids: bool = False,
 ) -> ProxySetSource:
     """`findings` replaces the table's other columns. Raises TableError."""
     from petrel.tables.proxy_sets import read_proxy_table  # pyarrow is slow to import.
 
-    image_ids, findings = read_proxy_table(path, options, findings)
+    image_ids, findings = read_proxy_table(path, options, findings, allow_irregular_ids)
     return ProxySetSource(join_image_ids(image_ids), len(image_ids), findings)

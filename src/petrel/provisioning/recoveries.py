@@ -1,6 +1,6 @@
 """The cluster directory's list of restores and acknowledged forks, and the acknowledgement itself.
 
-The list witnesses numbers and privacy loss that neither a backup nor an old disk has.
+The list has the numbers and the privacy loss that neither a backup nor an old disk has.
 """
 
 from collections.abc import Mapping
@@ -12,22 +12,25 @@ from typing import Any, Literal
 import msgspec
 
 from petrel.client.operator import OperatorClient
+from petrel.client.operator.backup_storage import BackupStorage
 from petrel.files.atomic_writes import replace_private_file
-from petrel.protocol.admin_messages import (
+from petrel.protocol.recovery.forks import (
     ForkAcknowledgement,
     ForkAssumptions,
     ForkReport,
     HighWaterMarks,
     LostHistory,
 )
-from petrel.protocol.privacy_events import (
+from petrel.protocol.recovery.privacy_events import (
     PrivacyEvent,
     record_privacy_event,
     select_spending_settings,
 )
-from petrel.protocol.revoked_tokens import read_revoked_tokens
+from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
+from petrel.protocol.tasks import get_task_directory
 from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
+from petrel.storage.buckets import BucketError
 
 RECOVERIES_FILE = "recoveries.json"
 RESTORES_FILE = "petrel-restores.json"
@@ -46,20 +49,26 @@ class _Restores(msgspec.Struct):
     recoveries: list[HighWaterMarks]
 
 
-def read_restores(backup_path: Path, created_at: datetime) -> list[HighWaterMarks]:
+def read_restores(storage: BackupStorage, task: str, created_at: datetime) -> list[HighWaterMarks]:
     """Return the earlier restores of the backup's index, by any copy of the cluster directory."""
     with suppress(OSError, msgspec.DecodeError, UnicodeError):
-        stored = msgspec.json.decode((backup_path / RESTORES_FILE).read_bytes(), type=_Restores)
+        stored = msgspec.json.decode(storage.read_file(_get_restores_key(task)), type=_Restores)
         if stored.backup_created_at == created_at:
             return stored.recoveries
     return []
 
 
-def record_restore(backup_path: Path, created_at: datetime, marks: HighWaterMarks) -> None:
+def record_restore(
+    storage: BackupStorage, task: str, created_at: datetime, marks: HighWaterMarks
+) -> None:
     """A read-only backup must still restore."""
-    restores = _Restores(created_at, [*read_restores(backup_path, created_at), marks])
-    with suppress(OSError):
-        replace_private_file(backup_path / RESTORES_FILE, msgspec.json.encode(restores))
+    restores = _Restores(created_at, [*read_restores(storage, task, created_at), marks])
+    with suppress(OSError, BucketError):
+        storage.write_file(_get_restores_key(task), msgspec.json.encode(restores))
+
+
+def _get_restores_key(task: str) -> str:
+    return (get_task_directory(Path(), task) / RESTORES_FILE).as_posix()
 
 
 def read_recoveries(cluster_path: Path) -> list[HighWaterMarks]:
@@ -113,7 +122,7 @@ def acknowledge_fork(
         if report.fork.lost_key is not None:
             pair = key_files.prepare_next_pair(cluster_path, client, report.fork.lost_key)
             first_round = report.lost_history.last_round + 1
-            generation = key_files.endorse_generation(cluster_path, pair, first_round)
+            generation = key_files.endorse_generation(cluster_path, pair, first_round, client.task)
             request = msgspec.structs.replace(request, generation=generation)
     except OSError as error:
         raise ConfigError(f"cannot update {cluster_path}: {error}") from error
@@ -125,7 +134,8 @@ def acknowledge_fork(
 def finish_acknowledgement(cluster_path: Path, client: OperatorClient) -> bool:
     """Record the cluster's last acknowledgement, and return whether the directory lacked it."""
     entries = [each for each in client.iterate_audit_entries() if each.action == "fork.acknowledge"]
-    last_round = max((marks.round for marks in read_recoveries(cluster_path)), default=0)
+    task_path = get_task_directory(cluster_path, client.task)
+    last_round = max((marks.round for marks in read_recoveries(task_path)), default=0)
     if not entries or (lost := entries[-1].details)["last_round"] <= last_round:
         return False
     privacy = client.get_privacy_report()
@@ -143,4 +153,6 @@ def _record_acknowledgement(
         node_changes.move_lost_nodes(cluster_path, node_count, str(marks.round))
     except OSError as error:
         raise ConfigError(f"cannot update {cluster_path}: {error}") from error
-    record_recovery(cluster_path, marks, client.get_settings().values)
+    record_recovery(
+        get_task_directory(cluster_path, client.task), marks, client.get_settings().values
+    )

@@ -3,13 +3,14 @@
 import socket
 import ssl
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime
 from ipaddress import IPv4Address
 from pathlib import Path
 
 import msgspec
-from cryptography import x509
+
+from petrel.rpc.reloading_context import ReloadingContext
 
 EVERY_ADDRESS = "::"
 """As a bind host: every IPv4 address, and every IPv6 address if the machine has IPv6."""
@@ -44,8 +45,8 @@ def create_listening_socket(bind_host: str, port: int, backlog: int) -> socket.s
     )
 
 
-class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`endpoint` is the URL that sites use; `host` is the name that peers use."""
+class NodeAddress(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Sites use the URL `endpoint`, and peers use `host`. `region` is empty if none is set."""
 
     endpoint: str
     host: str
@@ -53,6 +54,7 @@ class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     peer_port: int
     etcd_client_port: int
     etcd_peer_port: int
+    region: str = ""
 
     @property
     def sockets(self) -> set[tuple[str, int]]:
@@ -78,15 +80,18 @@ class PeerCertificates:
     certificate_path: Path
     key_path: Path
 
-    def create_context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
-        context = ssl.create_default_context(purpose, cafile=self.authority_path)
-        context.load_cert_chain(self.certificate_path, self.key_path)
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        return context
+    def create_context(
+        self, purpose: ssl.Purpose, alpn_protocols: Sequence[str] = ()
+    ) -> ReloadingContext:
+        """Raises OSError."""
 
+        def load_context() -> ssl.SSLContext:
+            context = ssl.create_default_context(purpose, cafile=self.authority_path)
+            context.load_cert_chain(self.certificate_path, self.key_path, password="")
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            if alpn_protocols:
+                context.set_alpn_protocols(alpn_protocols)
+            return context
 
-def get_expiry(certificate_chain: bytes) -> datetime:
-    """Return the time at which the first certificate of the chain to expire does so."""
-    certificates = x509.load_pem_x509_certificates(certificate_chain)
-    return min(certificate.not_valid_after_utc for certificate in certificates)
+        return ReloadingContext(load_context, self.certificate_path, self.key_path)

@@ -22,6 +22,8 @@ from typing import TypeVar
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
 from petrel.rpc import handshake
 from petrel.rpc.methods import ConnectionKind
@@ -29,6 +31,8 @@ from petrel.rpc.methods import ConnectionKind
 KEY_SIZE = 32
 NONCE_SIZE = 12
 TAG_SIZE = 16
+KEY_RENEWAL_BYTES = 2**30
+"""RFC 8446, section 5.5, allows one AES-GCM key about 2**38.5 bytes."""
 HANDSHAKE_READ_BYTES = 2**14
 
 Result = TypeVar("Result")
@@ -37,22 +41,33 @@ Result = TypeVar("Result")
 class RecordCipher:
     """One direction of one connection.
 
-    The nonce counts the records, so a replayed, dropped or reordered one raises InvalidTag.
+    The nonce counts the records, so a replayed, dropped or reordered one raises InvalidTag. Both
+    ends count the same bytes, so they derive the next key at the same record, without a message.
     """
 
     def __init__(self, key: bytes) -> None:
+        self._key = key
         self._aead = AESGCM(key)
+        self._key_usage_bytes = 0
         self._nonces = (index.to_bytes(NONCE_SIZE) for index in itertools.count())
 
     def encrypt_record(self, plaintext: bytes) -> memoryview:
         record = allocate_buffer(len(plaintext) + TAG_SIZE)
         self._aead.encrypt_into(next(self._nonces), plaintext, None, record)
+        self._renew_key_if_due(len(record))
         return record
 
     def decrypt_record(self, record: memoryview) -> memoryview:
         plaintext = allocate_buffer(len(record) - TAG_SIZE)
         self._aead.decrypt_into(next(self._nonces), record, None, plaintext)
+        self._renew_key_if_due(len(record))
         return plaintext
+
+    def _renew_key_if_due(self, record_size: int) -> None:
+        self._key_usage_bytes += record_size
+        if self._key_usage_bytes >= KEY_RENEWAL_BYTES:
+            self._key = HKDFExpand(SHA256(), KEY_SIZE, b"petrel peer key").derive(self._key)
+            self._aead, self._key_usage_bytes = AESGCM(self._key), 0
 
 
 @dataclass(frozen=True, repr=False)

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import KeysView, Mapping
 from contextlib import ExitStack
 
 import aiohappyeyeballs
@@ -47,6 +47,9 @@ class PeerClient:
         self._addresses = addresses
         for node_index in self._fragment_connections.keys() - addresses.keys():
             self._fragment_connections.pop(node_index).add_done_callback(_close_connection)
+
+    def list_reachable_nodes(self) -> KeysView[int]:
+        return self._addresses.keys()
 
     def suspend_node(self, node_index: int) -> None:
         """Avoid a node that was slow or failed to store data, where others suffice."""
@@ -95,13 +98,21 @@ class PeerClient:
         """Raises UnavailableError."""
         if node_index not in self._addresses:
             raise UnavailableError(f"node {node_index} is unreachable")
+        return await asyncio.shield(self._open_connection(node_index, kind))
+
+    def open_fragment_connections(self) -> None:
+        """Otherwise the first burst would wait for a handshake per worker and peer."""
+        for node_index in self._addresses.keys() - {self.node_index}:
+            self._open_connection(node_index, ConnectionKind.FRAGMENTS)
+
+    def _open_connection(self, node_index: int, kind: ConnectionKind) -> asyncio.Task[Connection]:
         opening = self._fragment_connections.get(node_index)
         if opening is None or (
             opening.done() and (opening.exception() or not opening.result().is_open)
         ):
             opening = spawn_task(self._connect_node(node_index, kind))
             self._fragment_connections[node_index] = opening
-        return await asyncio.shield(opening)
+        return opening
 
     async def _connect_node(self, node_index: int, kind: ConnectionKind) -> Connection:
         try:

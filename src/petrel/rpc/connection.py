@@ -9,12 +9,14 @@ import socket
 import struct
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import cast
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 
 from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
+from petrel.protocol.tcp_info import TcpInfo, read_tcp_info
 from petrel.rpc.channel import TAG_SIZE, Channel, RecordCipher, allocate_buffer
 from petrel.rpc.tasks import spawn_task
 
@@ -26,6 +28,7 @@ UNEXPECTED_ERROR = msgspec.msgpack.encode(
     ErrorRecord.from_error(UnavailableError("a peer failed unexpectedly; see its log"))
 )
 KEEPALIVE_IDLE_SECONDS = 30
+NO_LINGER = struct.pack("ii", 1, 0)
 
 Payload = Sequence[bytes | memoryview]
 Dispatcher = Callable[[int, memoryview, memoryview], Awaitable[tuple[bytes, Payload]]]
@@ -56,12 +59,10 @@ class Connection(asyncio.BufferedProtocol):
     def has_pending_requests(self) -> bool:
         return bool(self._replies)
 
-    def get_retransmission_count(self) -> int:
-        """Return the number of consecutive retransmission timeouts, `tcpi_retransmits`."""
+    def read_tcp_info(self) -> TcpInfo:
         if self._transport is None or self._transport.is_closing():
-            return 0
-        peer_socket: socket.socket = self._transport.get_extra_info("socket")
-        return peer_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2]
+            return TcpInfo()
+        return read_tcp_info(self._transport.get_extra_info("socket"))
 
     async def send_request(
         self, method_id: int, message: bytes, payload: Payload
@@ -78,7 +79,11 @@ class Connection(asyncio.BufferedProtocol):
             del self._replies[request_id]
 
     def close(self) -> None:
+        """Reset the connection, so that both kernels discard what they have yet to send."""
         if self._transport is not None:
+            with suppress(OSError):
+                peer_socket = self._transport.get_extra_info("socket")
+                peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, NO_LINGER)
             self._transport.abort()
         self.connection_lost(None)
 

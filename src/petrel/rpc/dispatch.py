@@ -32,6 +32,9 @@ class MethodTable:
 
         self.register_exchange(method, handle_without_payload)
 
+    def has_handler(self, method: Method[Any, Any]) -> bool:
+        return method.id in self._handlers
+
     def get_handler(self, method: Method[Request, Reply]) -> Handler[Request, Reply]:
         return self._handlers[method.id][1]
 

@@ -35,6 +35,8 @@ class FailureDetector:
     def __init__(
         self, transport: PeerClient, node_index: int, control: Connection, bulk: Connection
     ) -> None:
+        self.has_lost_packets = False
+        """Whether retransmission timeouts, which no load on a process causes, ended the link."""
         self._transport = transport
         self._node_index = node_index
         self._control = control
@@ -46,6 +48,9 @@ class FailureDetector:
     @property
     def is_connected(self) -> bool:
         return self._control.is_open and self._bulk.is_open
+
+    def get_round_trip_seconds(self) -> float:
+        return self._control.read_tcp_info().round_trip_seconds
 
     def get_contact_time(self, status_time: float) -> float:
         """The peer's own requests do not show that a call of this node can be answered."""
@@ -62,9 +67,10 @@ class FailureDetector:
             nonlocal timer
             heard_at = max(get_last_contact_time(), self._bulk.received_at)
             if (
-                self._control.get_retransmission_count() >= MAX_RETRANSMISSION_COUNT
+                self._control.read_tcp_info().retransmission_count >= MAX_RETRANSMISSION_COUNT
                 and time.monotonic() - heard_at > MIN_SILENCE_SECONDS
             ):
+                self.has_lost_packets = True
                 self._control.close()
             else:
                 timer = loop.call_later(CHECK_INTERVAL_SECONDS, check_machine)

@@ -9,22 +9,19 @@ from collections.abc import Mapping
 
 from petrel.rpc.addresses import PeerCertificates
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 MAX_PROTOCOL_VERSION = 99
 ALPN_PREFIX = "petrel/"
 
 
 def create_client_context(certificates: PeerCertificates) -> ssl.SSLContext:
-    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
-    versions = range(2, MAX_PROTOCOL_VERSION + 1)
-    context.set_alpn_protocols([f"{ALPN_PREFIX}{version}" for version in versions])
-    return context
+    names = [f"{ALPN_PREFIX}{version}" for version in range(2, MAX_PROTOCOL_VERSION + 1)]
+    return certificates.create_context(ssl.Purpose.SERVER_AUTH, names)
 
 
 def create_server_context(certificates: PeerCertificates) -> ssl.SSLContext:
-    context = certificates.create_context(ssl.Purpose.CLIENT_AUTH)
-    context.set_alpn_protocols([f"{ALPN_PREFIX}{PROTOCOL_VERSION}"])
-    return context
+    names = [f"{ALPN_PREFIX}{PROTOCOL_VERSION}"]
+    return certificates.create_context(ssl.Purpose.CLIENT_AUTH, names)
 
 
 def parse_protocol_name(selected_name: str | None) -> int:

@@ -1,11 +1,11 @@
 """How a method of the peer API is described, and the methods of the failure detector.
 
-Method IDs are unique across this module, `etcd/supervisor/messages.py` and `server/methods.py`.
+Method IDs are unique across this module, `etcd/supervisor/messages.py` and `server/methods/`.
 """
 
 from dataclasses import dataclass
 from enum import Enum
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from msgspec import Struct
 
@@ -37,6 +37,14 @@ class Empty(Struct, frozen=True):
     pass
 
 
+class LinkQuality(NamedTuple):
+    """Of a node's links to its nearest quorum. `queue_seconds` is the excess over their minimum."""
+
+    round_trip_seconds: float = 0
+    queue_seconds: float = 0
+    outage_count: int = 0
+
+
 class NodeStatus(Struct, frozen=True, array_like=True):
     """`is_operational`: the node reaches the quorum and has a current storage epoch.
 
@@ -53,16 +61,20 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     node_list_version: int = 1
     has_storage_fault: bool = False
     has_failed_step: bool = False
+    has_slow_link: bool = False
+    link: LinkQuality = LinkQuality()
+    round_trip_seconds: float | None = None
+    """In a request: the last measurement of the link between its sender and its receiver."""
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
-        """Whether only the free space and the queue differ, and neither disk or both are full."""
+        """Whether only the measurements differ, and neither disk or both are full."""
         has_same_list = self.node_list_version == other.node_list_version
         return has_same_list and self._get_flags() == other._get_flags()
 
     def _get_flags(self) -> tuple[bool, ...]:
         is_full = self.usable_bytes == 0
         faults = self.has_slow_disk, self.is_diverged, self.has_storage_fault, self.has_failed_step
-        return self.is_operational, self.is_ready, is_full, *faults
+        return self.is_operational, self.is_ready, self.has_slow_link, is_full, *faults
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)

@@ -6,7 +6,7 @@ other and to start etcd. Invariant: only a list that etcd has committed is passe
 
 import asyncio
 import zlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import create_directory
-from petrel.protocol.node_messages import NodeState
+from petrel.protocol.operator.nodes import NodeState
 from petrel.rpc.addresses import NodeAddress
 
 NODE_TRANSITIONS: dict[NodeState, tuple[NodeState, ...]] = {
@@ -63,6 +63,18 @@ class NodeList(msgspec.Struct, frozen=True):
     @property
     def may_have_single_voter(self) -> bool:
         return len(self.select_nodes("active", "draining", "drained")) == 1
+
+    def get_regions(self, node_indices: Iterable[int]) -> dict[int, str]:
+        """Return each node's region. It is empty if none is set, or the list lacks the node."""
+        count = len(self.addresses)
+        return {i: self.addresses[i].region if i < count else "" for i in node_indices}
+
+    def set_region(self, node_indices: Collection[int], region: str) -> "NodeList":
+        addresses = tuple(
+            replace(address, region=region) if index in node_indices else address
+            for index, address in enumerate(self.addresses)
+        )
+        return replace(self, version=self.version + 1, addresses=addresses)
 
     def add_node(self, address: NodeAddress) -> "NodeList":
         addresses, states = (*self.addresses, address), (*self.states, "joining")

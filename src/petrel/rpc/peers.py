@@ -6,12 +6,14 @@ a change. Two nodes whose statuses name different node lists then exchange those
 
 import asyncio
 import errno
+import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, KeysView, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 
 import structlog
+from msgspec.structs import replace
 
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
@@ -22,9 +24,11 @@ from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
     EXCHANGE_STATUS,
     PROBE_BULK_CONNECTION,
+    LinkQuality,
     NodeStatus,
 )
 from petrel.rpc.node_list import NodeList, NodeRegistry
+from petrel.rpc.slow_links import LinkMeter
 from petrel.rpc.tasks import spawn_task
 from petrel.rpc.transport import PeerTransport
 
@@ -34,6 +38,8 @@ MAX_STATUS_REQUESTS_PER_SECOND = 40
 REQUESTER_PREFERENCE_FACTOR = 1.25
 """The higher index of a pair waits this much longer, so that their requests do not cross."""
 UPGRADE_POLL_SECONDS = 0.02
+MIN_RISE_SECONDS = 0.006
+"""A delayed ACK raises the kernel's average round-trip time by at most 40 ms / 8."""
 
 logger = structlog.get_logger()
 
@@ -48,6 +54,7 @@ class Peers(PeerTransport):
         self.refusing_nodes: set[int] = set()
         """Those whose last connection attempt failed at once, as with a stopped process."""
         self._contact_times: dict[int, float] = {}
+        self._links = LinkMeter()
         self._subscribers: set[asyncio.Event] = set()
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
         self._exchange_requests = defaultdict[int, asyncio.Event](asyncio.Event)
@@ -68,6 +75,8 @@ class Peers(PeerTransport):
             # A node is reachable only once this one has connected to it.
             if status.node_index in self.statuses and status.node_index != self.node_index:
                 self._record_status(status)
+                if status.round_trip_seconds is not None:
+                    self._links.record_round_trip(status.node_index, status.round_trip_seconds)
             return self.statuses[self.node_index]
 
         self.register_call(EXCHANGE_STATUS, answer_status)
@@ -108,8 +117,30 @@ class Peers(PeerTransport):
         addresses = dict(enumerate(self.registry.node_list.addresses))
         return {index: addresses[index] for index in self.statuses if index in addresses}
 
+    def list_reachable_nodes(self) -> KeysView[int]:
+        return self.statuses.keys()
+
     def list_operational_nodes(self) -> list[int]:
         return sorted(index for index, status in self.statuses.items() if status.is_operational)
+
+    @property
+    def quorum_size(self) -> int:
+        return len(self.registry.node_list.voters) // 2 + 1
+
+    def get_round_trip_seconds(self) -> dict[int, float]:
+        """Return the network's round-trip time to each reachable peer."""
+        return {i: s for i, s in self._links.round_trip_seconds.items() if i in self.statuses}
+
+    def get_link_quality(self) -> LinkQuality:
+        voters = self.registry.node_list.voters
+        return self._links.get_quality(voters, self.quorum_size, time.monotonic())
+
+    def has_slow_link(self, node_index: int) -> bool:
+        return node_index in self.statuses and self.statuses[node_index].has_slow_link
+
+    def is_suspended(self, node_index: int) -> bool:
+        is_slow_peer = node_index != self.node_index and self.has_slow_link(node_index)
+        return is_slow_peer or super().is_suspended(node_index)
 
     def list_writable_nodes(self) -> list[int]:
         return [i for i in self.list_operational_nodes() if self.statuses[i].usable_bytes > 0]
@@ -168,19 +199,25 @@ class Peers(PeerTransport):
 
     async def _monitor_node(self, node_index: int) -> None:
         while True:
+            detector = None
             try:
                 with suppress(ApiError, OSError), ExitStack() as cleanup:
                     connections = await self._connect_and_record_refusal(node_index, cleanup)
                     for connection in connections:
                         connection.report_loss = self._exchange_requests[node_index].set
-                    await self._exchange_statuses(
-                        node_index, FailureDetector(self, node_index, *connections)
-                    )
+                    detector = FailureDetector(self, node_index, *connections)
+                    await self._exchange_statuses(node_index, detector)
             except Exception:
                 # Every node has the same node list, so an error that ended one would end all.
                 logger.exception("task failed", peer=node_index)
             if self.statuses.pop(node_index, None):
                 logger.warning("peer unreachable", peer=node_index)
+                self._links.record_disconnection(
+                    node_index,
+                    detector is not None and detector.has_lost_packets,
+                    len(self.registry.node_list.voters) - self.quorum_size,
+                    time.monotonic(),
+                )
                 self._notify_subscribers()
             await asyncio.sleep(max(SAMPLE_INTERVAL_SECONDS, self._min_interval_seconds))
 
@@ -200,29 +237,47 @@ class Peers(PeerTransport):
                 self.refusing_nodes.discard(node_index)
 
     async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> None:
-        """Return or raise ApiError once the node has failed."""
+        """Return or raise ApiError once the node has failed.
+
+        Also return once either end's link becomes slow. That fails the pending calls, which go to
+        other nodes, and discards the bytes that congest the link.
+        """
         is_requested = self._exchange_requests[node_index]
         is_requested.set()
         factor = 1 if self.node_index < node_index else REQUESTER_PREFERENCE_FACTOR
+        was_slow, is_rising, previous_seconds = True, False, math.inf
         while detector.is_connected:
+            if node_index in self.statuses:
+                is_slow = self.has_slow_link(node_index) or self.has_slow_link(self.node_index)
+                if is_slow and not was_slow:
+                    return
+                was_slow = is_slow
             detector.probe_bulk_connection_if_due()
             contact_time = detector.get_contact_time(self._contact_times.get(node_index, 0))
             unresponsive_seconds = time.monotonic() - contact_time
-            remaining_seconds = factor * self._interval_seconds - unresponsive_seconds
+            interval = self._min_interval_seconds if is_rising else factor * self._interval_seconds
+            remaining_seconds = interval - unresponsive_seconds
             if remaining_seconds > 0 and not is_requested.is_set():
                 with suppress(TimeoutError):
                     async with asyncio.timeout(remaining_seconds):
                         await is_requested.wait()
                 continue
             is_requested.clear()
+            started_at, own = time.monotonic(), self.statuses[self.node_index]
             status = await detector.exchange_status(
-                self.statuses[self.node_index], lambda: self._contact_times.get(node_index, 0)
+                replace(own, round_trip_seconds=self._links.round_trip_seconds.get(node_index)),
+                lambda: self._contact_times.get(node_index, 0),
             )
+            # The kernel's average excludes a busy process, but needs about ten samples to rise.
+            seconds = min(time.monotonic() - started_at, detector.get_round_trip_seconds())
+            is_rising, previous_seconds = seconds > previous_seconds + MIN_RISE_SECONDS, seconds
             if status.node_list_version != self.registry.node_list.version:
                 spawn_task(self._exchange_node_lists(node_index))
             if status.node_index != node_index:
                 logger.error("wrong peer", expected=node_index, actual=status.node_index)
                 return
+            if detector.is_connected:
+                self._links.record_round_trip(node_index, seconds)
             self._record_status(status)
 
     def _record_status(self, status: NodeStatus) -> bool:

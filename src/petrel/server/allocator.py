@@ -7,6 +7,7 @@ aggregation after it then add up, although they never need their memory at the s
 import ctypes
 import gc
 import platform
+import time
 
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
@@ -16,7 +17,10 @@ M_ARENA_MAX = -8
 PARAMETERS = {M_ARENA_MAX: 1, M_MMAP_THRESHOLD: 8 * 2**20, M_TRIM_THRESHOLD: 64 * 2**20}
 # Above the number of futures in a burst, which would otherwise reach the older generations.
 YOUNG_COLLECTION_THRESHOLD = 20_000
+# A collection takes 0.3 s with 10,000 sites' connections or records, and blocks the event loop.
+MAX_COLLECTION_TIME_FRACTION = 0.002
 
+_next_collection_at = 0.0
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
@@ -27,6 +31,16 @@ def configure_allocator() -> None:
     if _glibc is not None:
         for parameter, value in PARAMETERS.items():
             _glibc.mallopt(parameter, value)
+
+
+def collect_cycles() -> None:
+    """Run a full collection, unless the last one was too slow for another so soon."""
+    global _next_collection_at
+    if time.monotonic() >= _next_collection_at:
+        initial_seconds = time.thread_time()
+        gc.collect()
+        cpu_seconds = time.thread_time() - initial_seconds
+        _next_collection_at = time.monotonic() + cpu_seconds / MAX_COLLECTION_TIME_FRACTION
 
 
 def trim_heap() -> None:

@@ -5,27 +5,29 @@ node's secrets.toml, so a leaked generation and a stolen disk together do not gi
 """
 
 from collections.abc import Awaitable, Callable
+from copy import copy
 from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
 import structlog
+from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.forks import record_witnessed_key
-from petrel.metadata.high_water_marks import get_last_lost_round, is_key_unknown
-from petrel.metadata.keys import record_first_generation
-from petrel.metadata.membership import get_membership
-from petrel.metadata.rounds import get_newest_round
-from petrel.protocol.admin_messages import KeyGeneration
+from petrel.metadata.access.keys import record_first_generation
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.recovery.forks import record_unknown_key
+from petrel.metadata.recovery.high_water_marks import get_last_lost_round, is_key_unknown
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import ConflictError, IncompatibleError, UnavailableError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.operator.access import KeyGeneration
+from petrel.protocol.operator.nodes import EndpointList
 from petrel.protocol.signatures import Signed, sign_document
 from petrel.protocol.signing_keys import SeenKey, is_endorsed, is_issuer
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
-from petrel.server import methods
 from petrel.server.config import (
     CLUSTER_AUTHORITY_PATH,
     PUBLIC_AUTHORITY_FILE,
@@ -35,6 +37,7 @@ from petrel.server.config import (
     find_issued_certificate,
     read_secrets,
 )
+from petrel.server.methods.nodes import HAS_KEY_GENERATION
 from petrel.storage.encryption import select_generation
 
 KeyState = Literal["retired", "current", "unused"]
@@ -58,11 +61,17 @@ class ClusterKeys:
         """By fingerprint, oldest first."""
         self._load_pairs()
         successors = list(self._pairs.values())[1:]
-        self._witnessed_key = successors[-1].public_key if successors else None
+        self._newest_successor_key = successors[-1].public_key if successors else None
         """The newest successor at the process's start. etcd goes back only while nodes are down."""
         if find_issued_certificate(node_path) is None:
             remedy = f"copy {CLUSTER_AUTHORITY_PATH} to {node_path / PUBLIC_AUTHORITY_FILE}"
             logger.warning("authority certificate missing", remedy=remedy)
+
+    def select_task(self, store: MetadataStore) -> "ClusterKeys":
+        """Return the keys of the task of `store`, which shares the loaded generations."""
+        keys = copy(self)
+        keys._store = store
+        return keys
 
     def list_secrets(self) -> dict[int, bytes]:
         """Return the cluster secrets by their first round. Raises IncompatibleError."""
@@ -72,6 +81,8 @@ class ClusterKeys:
         """Raises ApiError."""
         self.require_current_keys()
         pair = select_generation(self._list_pairs(), document.round)
+        if not isinstance(document, EndpointList):
+            document = replace(document, task=self._store.task)
         return sign_document(document, pair.private_key)
 
     def sign_replacement(self, manifest: Manifest) -> Manifest:
@@ -84,7 +95,7 @@ class ClusterKeys:
             return self.sign_document(manifest)
         self.require_current_keys()
         pair = select_generation(self._list_pairs(), get_newest_round(snapshot).number)
-        return sign_document(manifest, pair.private_key)
+        return sign_document(replace(manifest, task=self._store.task), pair.private_key)
 
     def require_current_keys(self) -> None:
         """Raise UnavailableError if the keys that the mirror shows in use may have been retired."""
@@ -109,6 +120,8 @@ class ClusterKeys:
     def is_key_endorsed(self, seen: SeenKey) -> bool:
         """Any certificate that the authority signed proves the site's copy of that authority."""
         if (chain := find_issued_certificate(self._node_path)) is None:
+            return False
+        if seen.signing_key.task != self._store.task:
             return False
         authority = seen.ca_certificate
         return is_issuer(authority, chain) and is_endorsed(seen.signing_key, authority)
@@ -135,7 +148,7 @@ class ClusterKeys:
                 raise ConfigError(self._describe_missing(generation))
         if key := self._find_unknown_key():
             reporter, now = f"node {self._peers.node_index}", await self._fetch_fork_time()
-            await self._store.run_transaction(record_witnessed_key, key, reporter, now)
+            await self._store.run_transaction(record_unknown_key, key, reporter, now)
 
     async def require_on_nodes(self, fingerprint: str) -> None:
         """Raise CONFLICT unless every node that answers, and a majority, has the generation."""
@@ -149,7 +162,7 @@ class ClusterKeys:
         self._require_majority(answers)
 
     async def _ask_nodes(self, fingerprint: str) -> dict[int, bool]:
-        method, nodes = methods.HAS_KEY_GENERATION, self._peers.statuses
+        method, nodes = HAS_KEY_GENERATION, self._peers.statuses
         calls = FanOut({node: self._peers.call(node, method, fingerprint) for node in nodes})
         await calls.wait_for_all(method.timeout_seconds)
         return calls.results
@@ -162,7 +175,7 @@ class ClusterKeys:
             )
 
     def _find_unknown_key(self) -> str | None:
-        key = self._witnessed_key
+        key = self._newest_successor_key
         return key if key and is_key_unknown(self._store.snapshot, key) else None
 
     def _load_pairs(self) -> None:

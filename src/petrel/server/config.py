@@ -24,9 +24,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.placement.membership import Membership, create_first_membership
-from petrel.protocol.admin_messages import KeyGeneration
-from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.operator.access import KeyGeneration
+from petrel.protocol.operator.cluster_key import AUTHORITY_DIRECTORY
 from petrel.protocol.settings import Settings
 from petrel.protocol.signing_keys import AUTHORITY_SUBJECT_PATTERN, SigningKey
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
@@ -82,6 +82,11 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     """None selects half of the memory above 1 GiB."""
     core_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """It sets the number of workers. None selects the cores that the node may use."""
+    reference_directory: str | None = None
+    """None selects the node directory or the user's state directory."""
+    witness_url: Annotated[str, msgspec.Meta(pattern="^s3://")] | None = None
+    """It reveals snapshots of whole machines. It is off because it needs a bucket; set it where
+    the platform can restore such snapshots (journal/object-storage.md)."""
     restore_id: str | None = None
     """The SHA-256 of the RestorePlan from which this history started, if any."""
 

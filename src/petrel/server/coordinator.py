@@ -7,20 +7,22 @@ from datetime import timedelta
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import history, publication, rounds
-from petrel.metadata.lost_changes import is_recovery_unconfirmed
-from petrel.metadata.retention import (
+from petrel.metadata.recovery.lost_changes import is_recovery_unconfirmed
+from petrel.metadata.rounds.ordinals import get_round_ordinal
+from petrel.metadata.rounds.queries import get_newest_round
+from petrel.metadata.teachers import history, publication
+from petrel.metadata.teachers.retention import (
     find_first_kept_version,
     get_retention_days,
     list_pending_retractions,
     require_known_retractions,
 )
-from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import translate_defects
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.pruning import find_prune_limit
 from petrel.server.blobs.teacher_codes import TeacherCodes
+from petrel.server.history.round_details import RoundDetailsReader
 from petrel.server.history.sites import SiteRecorder
 from petrel.server.history.versions import VersionRecorder
 from petrel.server.publishing.publisher import Publisher
@@ -43,6 +45,7 @@ class Coordinator:
         codes: TeacherCodes,
         versions: VersionRecorder,
         sites: SiteRecorder,
+        round_details: RoundDetailsReader,
         failures: StepFailures,
     ) -> None:
         self._peers = peers
@@ -54,6 +57,7 @@ class Coordinator:
         self._codes = codes
         self._versions = versions
         self._sites = sites
+        self._round_details = round_details
         self._failures = failures
         self._applied_retention_inputs: tuple[float | None, set[int]] = (None, set())
 
@@ -84,7 +88,8 @@ class Coordinator:
 
     async def scan_published_rounds(self) -> None:
         if self.is_active:
-            await self._scanner.scan_pending_rounds()
+            with self._failures.track_step("scan a round"), translate_defects("a step"):
+                await self._scanner.scan_published_round()
 
     async def record_version_history(self) -> None:
         if self.is_active:
@@ -100,7 +105,8 @@ class Coordinator:
             if round_ := history.find_archivable_round(snapshot):
                 archivable = publication.list_archivable_versions(snapshot)
                 versions = [await self._codes.drop_codes(snapshot, each) for each in archivable]
-                await self._archive.archive_round(snapshot, round_, versions)
+                details = await self._round_details.seal_details(snapshot, round_.number)
+                await self._archive.archive_round(snapshot, round_, versions, details)
                 await self._apply_retention(await self._store.read_snapshot())
 
     async def apply_changed_retention(self) -> None:
@@ -115,7 +121,7 @@ class Coordinator:
                 self._applied_retention_inputs = inputs
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
-        settings = rounds.get_newest_round(snapshot).settings
+        settings = get_newest_round(snapshot).settings
         if (days := get_retention_days(snapshot)) is None:
             return
         retention = timedelta(days=days)

@@ -1,11 +1,12 @@
 """This node's storage epoch; metadata/epochs.py states the invariant."""
 
 import asyncio
+from collections.abc import Callable
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.epochs import increment_epoch
+from petrel.metadata.cluster.epochs import increment_epoch
 from petrel.protocol.errors import UnavailableError
 
 logger = structlog.get_logger()
@@ -13,6 +14,7 @@ logger = structlog.get_logger()
 
 class StorageEpoch:
     def __init__(self, node_index: int, store: MetadataStore) -> None:
+        self.on_increment: Callable[[int], None] = lambda value: None
         self.value = 0
         """0 until the first increment of this process."""
         self._node_index = node_index
@@ -41,6 +43,7 @@ class StorageEpoch:
             self._is_increment_due = False
             try:
                 self.value = await self._store.run_transaction(increment_epoch, self._node_index)
+                self.on_increment(self.value)
                 await self._store.read_snapshot()
             except BaseException:
                 self._is_increment_due = True

@@ -9,14 +9,20 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
-from petrel.metadata import migrations, records
-from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.publication import get_latest_version
-from petrel.metadata.rollbacks import LAST_ROLLBACK, record_rollback
-from petrel.metadata.rounds import RoundRule, has_upload_activity, is_backlog_full, list_backlog
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
+from petrel.metadata.cluster.bootstrap import initialize_cluster
+from petrel.metadata.cluster.task_views import list_task_snapshots
+from petrel.metadata.recovery.forks import record_rollback
+from petrel.metadata.recovery.lost_changes import is_recovery_unconfirmed
+from petrel.metadata.rounds.queries import (
+    RoundRule,
+    has_upload_activity,
+    list_backlog,
+)
+from petrel.metadata.teachers.publication import get_latest_version
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc.handshake import describe_pending_upgrade
@@ -28,10 +34,9 @@ from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.local import LocalFragments
-from petrel.server.fragments.reconciler import FragmentReconciler
+from petrel.server.reference_records import apply_reference_records
 from petrel.server.restore_loader import load_restore_plan
-from petrel.server.revocation_witness import invalidate_revived_tokens
-from petrel.server.step_failures import StepFailures
+from petrel.server.slow_link import SLOW_LINK_REASON, SlowLinkMonitor
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
 from petrel.storage.disk_forecast import DiskForecast
@@ -50,14 +55,13 @@ class NodeHealth:
         peers: Peers,
         store: MetadataStore,
         supervisor: MemberSupervisor,
-        quota: QuotaMonitor,
         epoch: StorageEpoch,
         blob_reconciler: BlobReconciler,
-        fragment_reconciler: FragmentReconciler,
+        count_repairs: Callable[[], int],
         fragments: LocalFragments,
-        step_failures: StepFailures,
+        describe_step_failure: Callable[[], str | None],
         data_path: Path,
-        peer_certificate_expiry: datetime,
+        get_peer_certificate_expiry: Callable[[], datetime],
         get_membership: Callable[[], Membership],
         count_waiting_uploads: Callable[[], int],
         join_cluster: Callable[[], Awaitable[None]],
@@ -66,14 +70,13 @@ class NodeHealth:
         self._peers = peers
         self._store = store
         self._supervisor = supervisor
-        self._quota = quota
         self._epoch = epoch
         self._blob_reconciler = blob_reconciler
-        self._fragment_reconciler = fragment_reconciler
+        self._count_repairs = count_repairs
         self._fragments = fragments
-        self._step_failures = step_failures
+        self._describe_step_failure = describe_step_failure
         self._data_path = data_path
-        self._peer_certificate_expiry = peer_certificate_expiry
+        self._get_peer_certificate_expiry = get_peer_certificate_expiry
         if reason := self._describe_expired_certificate():
             logger.error("peer certificate expired", reason=reason)
         self._count_waiting_uploads = count_waiting_uploads
@@ -82,6 +85,7 @@ class NodeHealth:
         self._has_caught_up = False
         self._usable_bytes = 0
         self.is_disk_full = False
+        self.slow_link = SlowLinkMonitor(peers, supervisor)
         self.disk_forecast = DiskForecast()
 
     @property
@@ -90,9 +94,7 @@ class NodeHealth:
 
     @property
     def repair_backlog(self) -> int:
-        blobs = self._blob_reconciler
-        blob_count = max(blobs.repair_backlog, blobs.has_uncounted_versions)
-        return blob_count + self._fragment_reconciler.repair_backlog
+        return self._count_repairs()
 
     @property
     def is_diverged(self) -> bool:
@@ -100,11 +102,11 @@ class NodeHealth:
 
     def describe_fault(self) -> str | None:
         """Return why the other nodes avoid this one, although it may be ready."""
-        return self._fragments.storage_fault or self._step_failures.describe_failure()
+        return self._fragments.storage_fault or self._describe_step_failure()
 
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
-        if reason := self._quota.alarm_reason or self._get_outage_reason():
+        if reason := self._get_outage_reason():
             # The other reasons blame the peers, and can advise declaring their disks lost.
             reason = self._describe_expired_certificate() or reason
             return f"{FULL_DISK_REASON} {reason}" if self.is_disk_full else reason
@@ -146,23 +148,20 @@ class NodeHealth:
     def get_status_interval_seconds(self) -> float:
         """Sites wait for a publication, so a peer's failure then has to be found soonest."""
         snapshot = self._store.snapshot
-        if not migrations.is_current(snapshot) or list_backlog(snapshot):
+        views = list_task_snapshots(snapshot)
+        if not migrations.is_current(snapshot) or any(map(list_backlog, views)):
             return PUBLISHING_STATUS_INTERVAL_SECONDS
-        if has_upload_activity(snapshot):
+        if any(map(has_upload_activity, views)):
             return UPLOADING_STATUS_INTERVAL_SECONDS
         return IDLE_STATUS_INTERVAL_SECONDS
 
-    def accepts_uploads(self) -> bool:
-        """Full disks are no outage: only a close and its publication would free them."""
-        return self.get_unready_reason() is None and not is_backlog_full(self._store.snapshot)
-
     def _describe_expired_certificate(self) -> str | None:
-        if datetime.now(UTC) <= self._peer_certificate_expiry:
+        if datetime.now(UTC) <= (expiry := self._get_peer_certificate_expiry()):
             return None
         return (
-            f"The node's peer.crt expired at {self._peer_certificate_expiry:%Y-%m-%d %H:%M} UTC, "
+            f"The node's peer.crt expired at {expiry:%Y-%m-%d %H:%M} UTC, "
             "so its peers and its etcd refuse it. Check the clock, or run `petrel cluster "
-            "renew-certificates`, copy the certificates to the nodes, and restart all expired ones."
+            "renew-certificates`, and copy the certificates to the nodes."
         )
 
     def _get_outage_reason(self) -> str | None:
@@ -178,9 +177,10 @@ class NodeHealth:
         copy_count = self.get_membership().copy_count
         if len(self._peers.statuses) < copy_count:
             return f"The node reaches fewer than {copy_count} nodes."
-        return None
+        return SLOW_LINK_REASON if self.slow_link.is_slow else None
 
     def get_status(self) -> NodeStatus:
+        self.slow_link.update_state(self._has_caught_up)
         return NodeStatus(
             self._peers.node_index,
             self._get_outage_reason() is None,
@@ -191,13 +191,16 @@ class NodeHealth:
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
             has_storage_fault=self._fragments.storage_fault is not None,
-            has_failed_step=self._step_failures.describe_failure() is not None,
+            has_failed_step=self._describe_step_failure() is not None,
+            has_slow_link=self.slow_link.is_slow,
+            link=self._peers.get_link_quality(),
         )
 
 
 async def join_cluster(
     directory: NodeDirectory,
     data: DataDirectory,
+    reference_path: Path,
     store: MetadataStore,
     rule: RoundRule,
     supervisor: MemberSupervisor,
@@ -231,9 +234,9 @@ async def join_cluster(
     if replace(stored, format_version=records.FORMAT_VERSION) != expected:
         raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
     if recovery_id := supervisor.find_last_rollback():
-        if store.snapshot.get(LAST_ROLLBACK) != recovery_id:
+        if store.snapshot.get(records.LAST_ROLLBACK) != recovery_id:
             with suppress(UnavailableError):  # The fork must be recorded even without a majority.
                 now = await fetch_fork_time()
         await store.run_transaction(record_rollback, recovery_id, now)
-        if store.snapshot.get(records.FORK):
-            await invalidate_revived_tokens(directory.path, store)
+    if is_recovery_unconfirmed(store.snapshot):
+        await apply_reference_records(reference_path, store, rule)

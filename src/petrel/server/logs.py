@@ -7,23 +7,32 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import TextIO, cast
 
 import structlog
 from aiohttp.http import HttpProcessingError
 from aiohttp.web import RequestPayloadError
+from structlog.contextvars import bound_contextvars, merge_contextvars
 from structlog.typing import Processor
+
+from petrel.protocol.tasks import DEFAULT_TASK
 
 MAX_LIBRARY_RECORDS_PER_MINUTE = 10
 WRITE_TIMEOUT_MS = 500
 """After it, lines are dropped without a wait until the log's reader resumes."""
 
 
+def bind_task_name(task: str) -> AbstractContextManager[None]:
+    """Add the field `task` to the events of the block, and of the coroutines that it starts."""
+    return nullcontext() if task == DEFAULT_TASK else bound_contextvars(task=task)
+
+
 def configure_logging(node_index: int) -> None:
     # Tracebacks are plain text: a dump of local variables could hold predictions or keys.
     processors: list[Processor] = [
         lambda logger, method, event: {"node": node_index, **event},
+        merge_contextvars,
         structlog.processors.add_log_level,
         structlog.processors.TimeStamper(fmt="iso"),
         structlog.processors.format_exc_info,

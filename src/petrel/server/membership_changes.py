@@ -7,8 +7,10 @@ from datetime import datetime
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import nodes, records
-from petrel.metadata.membership import get_membership
+from petrel.metadata import records
+from petrel.metadata.cluster import nodes
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.cluster.task_views import list_task_snapshots
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.epoch import StorageEpoch
@@ -19,7 +21,7 @@ from petrel.storage.disk import translate_disk_errors
 class MembershipChanges:
     peers: Peers
     store: MetadataStore
-    blobs: BlobReconciler
+    get_task_blobs: Callable[[str], BlobReconciler]
     epoch: StorageEpoch
     get_time: Callable[[], datetime]
 
@@ -48,7 +50,8 @@ class MembershipChanges:
         if self._is_confirmation_due(snapshot):
             # A recovery tolerates more faulty disks only once it finds the new voters on one.
             await self.store_node_list()
-            await self.blobs.ensure_referenced_blobs(snapshot)
+            for view in list_task_snapshots(snapshot):
+                await self.get_task_blobs(view.task).ensure_referenced_blobs(view)
             confirmation = records.BlobConfirmation(get_membership(snapshot).version, epoch)
             node_index = self.peers.node_index
             await self.store.run_transaction(nodes.confirm_blobs, node_index, confirmation)
@@ -58,6 +61,6 @@ class MembershipChanges:
         return (
             snapshot.get(records.MEMBERSHIP_CHANGE) is not None
             and node_index in get_membership(snapshot).node_ids
-            and not nodes.list_outdated_rounds(snapshot)
+            and not nodes.has_outdated_rounds(snapshot)
             and node_index not in nodes.select_confirmed_nodes(Transaction(snapshot))
         )

@@ -8,11 +8,12 @@ import structlog
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import migrations, records
-from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.migrations import Fields
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
+from petrel.metadata.cluster.epochs import Acknowledgements
+from petrel.metadata.cluster.migrations import Fields
 from petrel.metadata.records import ArchivedRound, ArchivePointer, Version
-from petrel.metadata.rounds import RoundRule
+from petrel.metadata.rounds.queries import RoundRule
 from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
@@ -66,9 +67,8 @@ class Migration:
             return
         if cluster.format_version == 1:
             await self._convert_format_1()
-        for convert_batch in (migrations.record_array_orders, migrations.record_scored_sets):
-            while await self._store.run_transaction(convert_batch):
-                pass
+        while await self._store.run_transaction(migrations.convert_next_batch):
+            pass
         await self._store.run_transaction(
             migrations.finish_migration, self._rule, datetime.now(UTC)
         )
@@ -131,7 +131,7 @@ class Migration:
             previous,
             ArchivePointer(previous.last_round, previous.last_version, name.sha256),
             runs,
-            [*copies, page_copies, run_copies],
+            [*copies, page_copies, *run_copies],
             self._membership,
         )
         logger.info("archive migrated", last_round=previous.last_round)

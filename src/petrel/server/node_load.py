@@ -4,12 +4,13 @@ from datetime import UTC, datetime
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.rounds import list_backlog
+from petrel.metadata.rounds.queries import list_backlog
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.rpc.peers import Peers
 
 MIN_WAITING_UPLOAD_COUNT = 4
-DOWNLOADED_CELLS_PER_SECOND = 1e9
+DOWNLOADED_CELLS_PER_SECOND = 5e8
+"""Per node: a steady patch at 85 MB/s."""
 
 
 class NodeLoad:
@@ -32,14 +33,26 @@ class NodeLoad:
         """Whether optional work should pause."""
         return self.is_publishing or self.has_upload_backlog
 
+    @property
+    def is_scan_urgent(self) -> bool:
+        """Whether a publication waits for the collusion scan, or a full disk for its deletions."""
+        peers = self._peers
+        return self.is_publishing or peers.list_writable_nodes() != peers.list_operational_nodes()
+
     async def wait_for_downloads(self) -> None:
         """Return once sites have had time to download the latest teacher, or a round closes."""
+        await self._store.wait_until(
+            [records.ROUNDS], list_backlog, self.estimate_download_seconds()
+        )
+
+    def estimate_download_seconds(self) -> float:
+        """Return for how much longer sites will be downloading the latest teacher."""
         snapshot = self._store.snapshot
         if (latest := get_latest_teacher(snapshot)) is None:
-            return
+            return 0
         manifest = latest.manifest
         site_count = snapshot.count_records(records.UPLOADS.select_round(manifest.round))
         cell_count = site_count * manifest.image_count * len(manifest.findings)
         age_seconds = max(0, (datetime.now(UTC) - manifest.published_at).total_seconds())
-        remaining_seconds = max(0, cell_count / DOWNLOADED_CELLS_PER_SECOND - age_seconds)
-        await self._store.wait_until([records.ROUNDS], list_backlog, remaining_seconds)
+        node_count = max(1, len(self._peers.list_operational_nodes()))
+        return max(0, cell_count / node_count / DOWNLOADED_CELLS_PER_SECOND - age_seconds)

@@ -2,41 +2,66 @@
 
 import asyncio
 import shutil
+import ssl
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
 
-from petrel.protocol.admin_messages import NodeReport
+from msgspec.structs import replace
+
+from petrel.etcd.supervisor import MemberSupervisor
+from petrel.placement.regions import describe_regions
 from petrel.protocol.errors import ApiError
-from petrel.rpc.addresses import get_expiry
+from petrel.protocol.operator.nodes import RegionReport
+from petrel.protocol.operator.status import NodeReport
+from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
-from petrel.server import methods
 from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
-from petrel.server.config import PEER_CERTIFICATE_FILE, PUBLIC_CERTIFICATE_FILE, NodeDirectory
+from petrel.server.config import NodeDirectory
 from petrel.server.health import NodeHealth
+from petrel.server.methods.nodes import DESCRIBE_NODE
 from petrel.storage.disk import translate_disk_errors
 
 
 class NodeReporter:
     def __init__(
-        self, directory: NodeDirectory, peers: Peers, health: NodeHealth, data_path: Path
+        self,
+        directory: NodeDirectory,
+        peers: Peers,
+        supervisor: MemberSupervisor,
+        health: NodeHealth,
+        data_path: Path,
     ) -> None:
         self._peers = peers
+        self.supervisor = supervisor
         self._health = health
         self._data_path = data_path
         self._release = version("petrel-distill")
         self._started_at = datetime.now(UTC)
-        path = directory.path
-        self.certificate_expiries = {
-            "public": get_expiry((path / PUBLIC_CERTIFICATE_FILE).read_bytes()),
-            "peer": get_expiry((path / PEER_CERTIFICATE_FILE).read_bytes()),
+        self._tls_contexts = {
+            "public": directory.tls_identity.create_context(),
+            "peer": directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH),
         }
-        """Read at the start, because a renewed file is not in use before the next one."""
+
+    def get_certificate_expiries(self) -> dict[str, datetime]:
+        """Return those in use, which are not the files' while those cannot be loaded."""
+        return {name: context.get_expiry() for name, context in self._tls_contexts.items()}
 
     async def collect_reports(self) -> list[NodeReport]:
-        node_indices = sorted(self._peers.registry.node_list.present_nodes)
-        return await asyncio.gather(*map(self._fetch_report, node_indices))
+        node_list = self._peers.registry.node_list
+        reports = await asyncio.gather(*map(self._fetch_report, sorted(node_list.present_nodes)))
+        return [replace(r, is_joining=r.index not in node_list.voters) for r in reports]
+
+    def describe_regions(
+        self, ready_nodes: Iterable[int], fault_tolerance: int
+    ) -> list[RegionReport]:
+        node_list = self._peers.registry.node_list
+        failed_nodes = node_list.voters.difference(ready_nodes)
+        return describe_regions(
+            node_list.get_regions(node_list.voters), failed_nodes, fault_tolerance
+        )
 
     async def describe_own_node(self) -> NodeReport:
         health, index = self._health, self._peers.node_index
@@ -52,7 +77,7 @@ class NodeReporter:
             health.repair_backlog,
             usage.free,
             usage.total,
-            min(self.certificate_expiries.values()),
+            min(self.get_certificate_expiries().values()),
             release=self._release,
             is_diverged=health.is_diverged,
             branch_directory=str(find_branch_directory(self._data_path) or "") or None,
@@ -66,7 +91,8 @@ class NodeReporter:
 
     async def _fetch_report(self, index: int) -> NodeReport:
         try:
-            return await self._peers.call(index, methods.DESCRIBE_NODE, methods.Empty())
+            return await self._peers.call(index, DESCRIBE_NODE, Empty())
         except ApiError as error:
             endpoint = self._peers.registry.node_list.addresses[index].endpoint
-            return NodeReport(index, endpoint, "unreachable", error.detail)
+            is_absent = index in self.supervisor.list_absent_nodes()
+            return NodeReport(index, endpoint, "unreachable", error.detail, is_absent=is_absent)

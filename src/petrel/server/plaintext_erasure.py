@@ -2,7 +2,8 @@
 
 The migration replaces the records, but the database keeps them as history and in free pages, and
 the write-ahead log keeps them until two newer segments and a snapshot follow. No request deletes a
-segment, so the node fills the log with transactions that change nothing.
+segment, so the node fills the log with transactions that change nothing. It overwrites the free
+pages with padding too, because a defragmentation is unsafe (etcd/database_size.py).
 """
 
 import asyncio
@@ -14,12 +15,11 @@ from pathlib import Path
 
 import structlog
 
-from petrel.etcd.client import ABSENT_KEY, EtcdClient
+from petrel.etcd.client import ABSENT_KEY, EtcdClient, encode_key, encode_prefix
 from petrel.etcd.compaction import compact_all_history
-from petrel.etcd.quota import DEFRAGMENT_TIMEOUT_SECONDS
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor.wal import list_segments
-from petrel.metadata.rounds import has_upload_activity, list_backlog
+from petrel.metadata.rounds.queries import has_upload_activity, list_backlog
 from petrel.server.concurrency import run_on_disk
 
 PLAINTEXT_MARKER = b'"receipt":{"site":"'
@@ -32,6 +32,12 @@ PADDING_ENTRY_COUNT = 20_000
 PADDING_ENTRY_BYTES = 7000
 PADDING_BATCH_SIZE = 16
 PADDING_TIMEOUT_SECONDS = 30
+PADDING_PREFIX = "/padding/"
+PADDING_KEY_COUNT = 256
+PADDING_VALUE_BYTES = 900
+"""Four fit in a page, so they also fill a free page that has no free neighbour."""
+OVERWRITE_PASS_COUNT = 2
+"""A free page is not reused while an earlier read of the database is open."""
 
 logger = structlog.get_logger()
 
@@ -53,14 +59,28 @@ class PlaintextEraser:
         segments = await run_on_disk(list_segments, self._member_path / "wal")
         is_in_log = await run_on_disk(_has_plaintext, segments)
         if is_in_database:
-            await compact_all_history(self._client)
-            await self._client.call("maintenance/defragment", {}, DEFRAGMENT_TIMEOUT_SECONDS)
+            for _ in range(OVERWRITE_PASS_COUNT):
+                await self._overwrite_free_pages()
         if is_in_log:
             await self._pad_log()
         if is_in_database or is_in_log:
             logger.info("etcd plaintext receipts discarded")
         else:
             self._next_check_at = math.inf
+
+    async def _overwrite_free_pages(self) -> None:
+        """Free the history, and write as many bytes as the file has. etcd uses free pages first."""
+        await compact_all_history(self._client)
+        padding = base64.b64encode(b"x" * PADDING_VALUE_BYTES).decode()
+        puts = [
+            {"request_put": {"key": encode_key(f"{PADDING_PREFIX}{index}"), "value": padding}}
+            for index in range(PADDING_KEY_COUNT)
+        ]
+        size_bytes = await self._read_status_field("dbSize")
+        for _ in range(0, size_bytes, PADDING_KEY_COUNT * PADDING_VALUE_BYTES):
+            await self._client.call("kv/txn", {"success": puts}, PADDING_TIMEOUT_SECONDS)
+        request = encode_prefix(PADDING_PREFIX)
+        await self._client.call("kv/deleterange", request, PADDING_TIMEOUT_SECONDS)
 
     async def _pad_log(self) -> None:
         """Every member logs the entries, so those of other nodes count too."""
@@ -70,8 +90,8 @@ class PlaintextEraser:
             "compare": [{"key": ABSENT_KEY, "target": "VALUE", "value": padding}],
             "success": [{"request_put": {"key": ABSENT_KEY}}],
         }
-        last_index = await self._get_log_index() + PADDING_ENTRY_COUNT
-        while await self._get_log_index() < last_index:
+        last_index = await self._read_status_field("raftIndex") + PADDING_ENTRY_COUNT
+        while await self._read_status_field("raftIndex") < last_index:
             await asyncio.gather(
                 *(
                     self._client.call("kv/txn", request, PADDING_TIMEOUT_SECONDS)
@@ -79,9 +99,9 @@ class PlaintextEraser:
                 )
             )
 
-    async def _get_log_index(self) -> int:
+    async def _read_status_field(self, name: str) -> int:
         status = await self._client.call("maintenance/status", {}, PADDING_TIMEOUT_SECONDS)
-        return int(status["raftIndex"])
+        return int(status[name])
 
 
 def _has_plaintext(paths: list[Path]) -> bool:

@@ -4,19 +4,20 @@ import hashlib
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.keys import get_pool_size
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata.proxy_sets import select_used_sets
+from petrel.metadata.proxy_sets.updates import select_used_sets
 from petrel.metadata.records import ProxySet, Round
-from petrel.metadata.rounds import get_expected_sites, get_newest_round
+from petrel.metadata.rounds.queries import get_expected_sites, get_newest_round
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError, InvalidInputError
+from petrel.protocol.operator.proxy_set_updates import ProxySetChange
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, CellMapping, Indices, match_keys
-from petrel.protocol.proxy_set_updates import ProxySetChange
 from petrel.protocol.votes import list_range_images
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
@@ -24,6 +25,9 @@ from petrel.server.proxy_set_growth import check_growth
 from petrel.server.proxy_sets import KEY_DTYPE, ProxySets, get_image_ids_name
 from petrel.storage.blob_store import BlobName
 from petrel.tables.options import TableError
+
+if TYPE_CHECKING:
+    from petrel.tables.image_keys import ImageKeyAssigner
 
 
 @dataclass(frozen=True)
@@ -79,18 +83,18 @@ class SuccessorPlanner:
         )
         return Successor(record, key_file, change)
 
-    async def check_accepted_sets(self, snapshot: Snapshot, successor: Successor) -> None:
-        """Raise ApiError if kept images would lose their labels until the sites accept the set."""
+    async def check_scored_sets(self, snapshot: Snapshot, successor: Successor) -> None:
+        """Raise ApiError if kept images would lose their labels until the sites score the set."""
         record = successor.record
         if record.id == self.proxy_sets.get_current_set().id:
             return
         names = get_expected_sites(snapshot, get_newest_round(snapshot).number)
-        numbers = {name: self.proxy_sets.get_accepted_set(name).number for name in names}
+        numbers = {name: self.proxy_sets.get_scored_set(name).number for name in names}
         keys, counts = np.frombuffer(successor.image_key_file, KEY_DTYPE), {}
         for number in set(numbers.values()):
-            accepted = self.proxy_sets.get_set(number)
-            accepted_keys = await self._read_keys(accepted, get_image_ids_name(accepted))
-            counts[number] = int((await run_on_cpu(np.isin, keys, accepted_keys)).sum())
+            scored = self.proxy_sets.get_set(number)
+            scored_keys = await self._read_keys(scored, get_image_ids_name(scored))
+            counts[number] = int((await run_on_cpu(np.isin, keys, scored_keys)).sum())
         kept_counts = {name: counts[number] for name, number in numbers.items()}
         check_growth(snapshot, record.image_count, kept_counts)
 
@@ -170,8 +174,39 @@ class SuccessorPlanner:
                 "no later version: its labels would be released from scratch again, beyond the "
                 "reported privacy loss"
             )
+        await self._refuse_respellings(assigner, earlier_sets, was_used)
         is_range_image = await run_on_cpu(np.isin, assigner.keys, np.concatenate(range_keys))
         return assigner.keys, is_range_image
+
+    async def _refuse_respellings(
+        self,
+        assigner: "ImageKeyAssigner",
+        earlier_sets: Sequence[ProxySet],
+        was_used: NDArray[np.bool_],
+    ) -> None:
+        """Raise ConflictError if an added ID respells a used one. `was_used` is by image key."""
+        if not (is_added := ~was_used[assigner.keys]).any():
+            return
+        is_withdrawn = was_used.copy()
+        is_withdrawn[assigner.keys] = False
+        is_respelled, examples, min_key = np.zeros_like(is_added), list[str](), 0
+        for earlier in earlier_sets:
+            if was_used[min_key : earlier.image_key_count].any():
+                name = get_image_ids_name(earlier)
+                keys = await self._read_keys(earlier, name)
+                content = await self._read_image_ids(earlier, name)
+                is_compared = was_used[keys] & (keys >= min_key)
+                masks = is_compared, is_compared & is_withdrawn[keys]
+                rows, found = await run_on_cpu(assigner.find_respellings, is_added, content, *masks)
+                is_respelled[rows], examples = True, examples or found
+            min_key = earlier.image_key_count
+        if examples:
+            raise ConflictError(
+                f"{is_respelled.sum():,} of the added image IDs are other spellings of earlier "
+                f"ones, such as {', '.join(examples)}. Such an image would lose its labels or be "
+                "released twice. Keep the spelling of `petrel proxy-set export`, and read its IDs "
+                "as text, not as numbers. A different image needs a clearly different ID"
+            )
 
 
 def _assign_finding_keys(known: list[str], current: ProxySet, findings: list[str]) -> list[int]:

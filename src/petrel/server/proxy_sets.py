@@ -12,14 +12,14 @@ from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.proxy_sets import (
-    get_accepted_proxy_set,
+from petrel.metadata.proxy_sets.scored_sets import get_scored_set_number
+from petrel.metadata.proxy_sets.updates import (
     list_proxy_sets,
     record_first_proxy_set,
     replace_lost_files,
 )
 from petrel.metadata.records import ProxySet
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import (
@@ -29,6 +29,7 @@ from petrel.protocol.proxy_set import (
     create_synthetic_image_ids,
     match_keys,
 )
+from petrel.protocol.tasks import get_task_route
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu, run_on_disk, run_with_fsync
 from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
@@ -62,7 +63,8 @@ class ProxySets:
     def __init__(
         self, directory: NodeDirectory, store: MetadataStore, blobs: ReplicatedBlobs
     ) -> None:
-        first = directory.config.proxy_set
+        task = store.snapshot.get(records.TASKS, store.task)
+        first = task.first_proxy_set if task else directory.config.proxy_set
         finding_keys, count = list(range(len(first.findings))), first.image_count
         self._first = ProxySet(0, first.id, count, first.findings, finding_keys, count, 1)
         self._directory = directory
@@ -94,8 +96,8 @@ class ProxySets:
         """Return the set of the next round."""
         return self.list_sets()[-1]
 
-    def get_accepted_set(self, site_name: str) -> ProxySet:
-        return get_accepted_proxy_set(self._store.snapshot, self.list_sets(), site_name)
+    def get_scored_set(self, site_name: str) -> ProxySet:
+        return self.get_set(get_scored_set_number(self._store.snapshot, site_name))
 
     def get_staging_round(self) -> int:
         """Return the round number for a new set's blobs; nodes keep them until it is archived."""
@@ -118,7 +120,7 @@ class ProxySets:
             proxy_set.id,
             proxy_set.image_count,
             proxy_set.findings,
-            f"/v1/proxy-sets/{proxy_set.id}/image-ids",
+            get_task_route(self._store.task, f"/v1/proxy-sets/{proxy_set.id}/image-ids"),
             proxy_set.number,
             proxy_set.first_round,
             None if newest_id == proxy_set.id else newest_id,

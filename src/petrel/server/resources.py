@@ -38,12 +38,18 @@ class ResourceBudget:
     @property
     def transfer_bytes(self) -> int:
         """The memory for the fragments that wait for their holders."""
-        return self._scale_budget(32 * MEBIBYTE)
+        return self._scale_budget(64 * MEBIBYTE)
 
     @property
     def tile_bytes(self) -> int:
         """For the votes of the shards that are being combined."""
         return self._scale_budget(192 * MEBIBYTE)
+
+    def count_tiles(self, tile_size: int) -> int:
+        """Return how many tiles may be in memory. Large ones get up to half of the spare memory."""
+        spare_bytes = self.memory_bytes - self.cache_bytes - BASE_MEMORY_BYTES
+        count = min(self.core_count, spare_bytes // 2 // tile_size)
+        return max(1, count, min(self.core_count + 1, self.tile_bytes // tile_size))
 
     def _scale_budget(self, reference_bytes: int) -> int:
         """Grow with the cores, as far as each BASE_MEMORY_BYTES beside the cache allows."""

@@ -1,15 +1,20 @@
 """The first start of a cluster that was restored from a backup."""
 
 import hashlib
+import secrets
 from datetime import datetime
 
 import msgspec
 import structlog
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import records, restoration
-from petrel.metadata.rounds import RoundRule
+from petrel.etcd.task_store import TaskStore
+from petrel.metadata import records
+from petrel.metadata.recovery import restoration
+from petrel.metadata.recovery.recoveries import HISTORY_ID_BYTES
+from petrel.metadata.rounds.queries import RoundRule
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.server.config import NodeConfig
 from petrel.storage.data_directory import DataDirectory
 
@@ -31,8 +36,10 @@ async def load_restore_plan(
         plan = msgspec.msgpack.decode(content, type=restoration.RestorePlan)
         for batch in restoration.split_batches(plan):
             await store.run_transaction(restoration.load_batch, batch)
-        await store.run_transaction(
-            restoration.finish_restore, plan, config.first_membership, rule, now
-        )
+        history_id = secrets.token_hex(HISTORY_ID_BYTES)
+        for task in [*plan.task_losses, DEFAULT_TASK]:
+            await TaskStore(store, task).run_transaction(
+                restoration.finish_restore, plan, history_id, config.first_membership, rule, now
+            )
         logger.info("backup restored", last_lost_version=plan.lost.last_version)
     path.unlink(missing_ok=True)

@@ -1,6 +1,6 @@
 """What follows from a round's record and the cluster secret: shards, sample, layouts and keys."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache, partial
 
@@ -11,19 +11,21 @@ from numpy.typing import NDArray
 from petrel import aggregation
 from petrel.aggregation.network_size import compute_default_min_uploads
 from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
-from petrel.metadata.rounds import RoundRule
+from petrel.metadata.rounds.queries import RoundRule
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership
 from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.reference_labels import ReferenceLabels
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.protocol.vote_formats import VOTE_FORMATS
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.proxy_sets import ProxySets
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import AttemptKey
 from petrel.storage.layout import Layout, get_layout
+from petrel.storage.sparse_slices import restore_rows
 
 CACHED_ROUND_COUNT = 5
 REFERENCE_LABELS_PURPOSE = "reference-labels"
@@ -45,6 +47,20 @@ class StoredUpload:
     layout: Layout
     cipher: SliceCipher
 
+    def select_rows(self, stored_row_count: int | None) -> "StoredUpload":
+        return StoredUpload(self.name, self.layout.select_rows(stored_row_count), self.cipher)
+
+    def decrypt_slice(
+        self, slice_index: int, ciphertext: bytes | memoryview, output: memoryview
+    ) -> None:
+        """Fill `output` with the rows of all findings. Raises InvalidTag."""
+        if self.layout.stored_row_count is None:
+            self.cipher.decrypt_slice(slice_index, ciphertext, output)
+            return
+        plaintext = np.empty(self.layout.get_stored_size(slice_index), np.uint8)
+        self.cipher.decrypt_slice(slice_index, ciphertext, plaintext.data)
+        restore_rows(self.layout.geometry, slice_index, plaintext, output)
+
 
 class RoundPlanner:
     def __init__(
@@ -52,6 +68,8 @@ class RoundPlanner:
         proxy_sets: ProxySets,
         keyring: Keyring,
         find_encrypted_labels: Callable[[str], bytes | None],
+        task: str = DEFAULT_TASK,
+        get_regions: Callable[[Iterable[int]], dict[int, str]] = lambda node_ids: {},
     ) -> None:
         """`find_encrypted_labels` looks up a record of REFERENCE_LABELS."""
         self.rule = RoundRule(
@@ -61,6 +79,8 @@ class RoundPlanner:
         )
         self._proxy_sets = proxy_sets
         self._keyring = keyring
+        self._task = task
+        self._get_regions = get_regions
         self._find_encrypted_labels = find_encrypted_labels
         self._uploads = LRUCache[int, dict[str, StoredUpload]](CACHED_ROUND_COUNT)
         """By round number and attempt ID."""
@@ -75,6 +95,8 @@ class RoundPlanner:
             round_.membership,
             round_.code_table_version,
             round_.reference_labels_id,
+            round_.algorithm_version,
+            tuple(self._get_regions(round_.membership.node_ids).items()),
         )
 
     async def load_sample_indices(self, round_: Round) -> NDArray[np.int64]:
@@ -94,6 +116,7 @@ class RoundPlanner:
             round_.number,
             await self._proxy_sets.read_image_keys(proxy_set),
             round_.settings.aggregation,
+            round_.algorithm_version,
         )
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
@@ -110,11 +133,14 @@ class RoundPlanner:
         attempt_id: str,
         holders: Sequence[int],
         data_fragment_count: int,
+        stored_row_count: int | None = None,
     ) -> StoredUpload:
         plan = self.get_plan(round_)
         return StoredUpload(
-            AttemptKey(round_.number, attempt_id),
-            get_layout(plan.geometry, plan.placement, tuple(holders), data_fragment_count),
+            AttemptKey(round_.number, attempt_id, self._task),
+            get_layout(
+                plan.geometry, plan.placement, tuple(holders), data_fragment_count, stored_row_count
+            ),
             self._keyring.create_slice_cipher(round_.number, site_index, attempt_id),
         )
 
@@ -127,6 +153,7 @@ class RoundPlanner:
                 upload.attempt_id,
                 upload.holders,
                 upload.data_fragment_count,
+                upload.stored_row_count,
             )
         return stored
 
@@ -137,6 +164,8 @@ class RoundPlanner:
         membership: Membership,
         code_table_version: int,
         reference_labels_id: str | None,
+        algorithm_version: int,
+        regions: tuple[tuple[int, str], ...],
     ) -> RoundPlan:
         proxy_set = self._proxy_sets.get_set(proxy_set_number)
         image_count, finding_count = proxy_set.shape
@@ -147,11 +176,12 @@ class RoundPlanner:
             image_count,
             finding_count,
             shard_image_count,
-            min(settings.sample_image_count, image_count),
+            aggregation.get_sample_size(image_count, settings, algorithm_version),
             vote_format,
             len(labels.image_indices) if labels else 0,
         )
-        return RoundPlan(geometry, Placement(membership), proxy_set, labels)
+        placement = Placement(membership, dict(regions), geometry.shard_count)
+        return RoundPlan(geometry, placement, proxy_set, labels)
 
     def _load_reference_labels(self, labels_id: str) -> ReferenceLabels:
         if (encrypted := self._find_encrypted_labels(labels_id)) is None:

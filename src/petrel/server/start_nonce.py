@@ -8,7 +8,7 @@ import asyncio
 import secrets
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.authorization import record_start_nonce
+from petrel.metadata.access.authorization import record_start_nonce
 
 
 class StartNonce:

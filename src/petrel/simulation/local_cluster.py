@@ -17,6 +17,7 @@ import urllib3
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import Credentials, read_credentials
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.provisioning.cluster_directory import ADMIN_CREDENTIALS_FILE, get_node_path
 from petrel.provisioning.node_addresses import LOOPBACK_HOST, PORTS_PER_NODE, plan_addresses
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
@@ -45,6 +46,7 @@ class LocalCluster:
         proxy_set_path: Path | None = None,
         python: str | Path = sys.executable,
         spare_node_count: int = 0,
+        regions: Sequence[str] = (),
     ) -> None:
         """`proxy_set_path` replaces the synthetic set; `python` runs `cluster init` and nodes.
 
@@ -55,6 +57,8 @@ class LocalCluster:
         self.python = str(python)
         self.base_port, self._exit_stack = reserve_ports(node_count + spare_node_count)
         options = [f"--nodes={node_count}", f"--base-port={self.base_port}"]
+        if regions:
+            options.append(f"--regions={','.join(regions)}")
         if proxy_set_path:
             options.append(f"--proxy-set={proxy_set_path}")
         else:
@@ -73,7 +77,7 @@ class LocalCluster:
         self.admin_credentials = read_credentials(self.admin_credentials_path)
         self.operator = self._exit_stack.enter_context(
             OperatorClient.from_credentials(
-                self.admin_credentials_path, retry_seconds=OPERATOR_RETRY_SECONDS
+                self.admin_credentials_path, retry_seconds=OPERATOR_RETRY_SECONDS, task=DEFAULT_TASK
             )
         )
         self._processes: dict[int, subprocess.Popen[bytes]] = {}

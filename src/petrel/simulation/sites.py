@@ -12,12 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from petrel.client.endpoint import run_in_background
 from petrel.client.errors import NotSavedError
+from petrel.client.network.endpoint import run_in_background
 from petrel.client.operator import OperatorClient
 from petrel.client.site import Client
-from petrel.client.teacher import Teacher
+from petrel.client.teachers.teacher import Teacher
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.simulation.corruption import corrupt_predictions, get_fault_name
 from petrel.simulation.enrolment import derive_site_credentials, enrol_sites
 from petrel.simulation.metrics import compute_accuracy
@@ -33,7 +34,9 @@ Probabilities = NDArray[np.float16]
 def enrol_population(operator: OperatorClient, population: Population) -> None:
     """Enrol every site, approved for the findings that it has labels for. Idempotent."""
     findings = np.array(operator.get_proxy_set().findings)
-    enrol_sites(operator, SITE_PREFIX, [findings[row].tolist() for row in population.rosters])
+    enrol_sites(
+        operator, _get_site_prefix(operator), [findings[row].tolist() for row in population.rosters]
+    )
 
 
 @dataclass(frozen=True)
@@ -68,7 +71,9 @@ class SiteSimulation:
                 stack.enter_context(self._create_client(index)) for index in self._site_indices
             ]
             # Downloads the image IDs now, so that no receipt latency includes them.
+            proxy_set_id = self._operator.get_proxy_set().id
             for client in self._clients:
+                client.proxy_set_id = proxy_set_id
                 client.get_proxy_set()
             self._sites = list(map(self._population.train_site, self._site_indices))
             self._alone_scores = list(map(self._score_model, self._sites))
@@ -121,11 +126,13 @@ class SiteSimulation:
         return closed_at.timestamp()
 
     def _create_client(self, site_index: int) -> Client:
-        credentials = derive_site_credentials(self._operator.credentials, SITE_PREFIX, site_index)
+        prefix = _get_site_prefix(self._operator)
+        credentials = derive_site_credentials(self._operator.credentials, prefix, site_index)
         return Client(
             credentials,
             state_directory=self._state_directory / credentials.name,
             retry_seconds=self._timeout_seconds,
+            task=self._operator.task,
         )
 
     def _predict_upload(self, site: Site) -> Probabilities:
@@ -186,3 +193,8 @@ class SiteSimulation:
         with np.errstate(invalid="ignore"):
             means = np.nansum(votes, axis=0, dtype=np.float32) / (~np.isnan(votes)).sum(axis=0)
         return self._score_labels(means)
+
+
+def _get_site_prefix(operator: OperatorClient) -> str:
+    """A site's name is unique in the cluster."""
+    return SITE_PREFIX if operator.task == DEFAULT_TASK else f"{SITE_PREFIX}-{operator.task}"

@@ -3,12 +3,14 @@
 import os
 import re
 from contextlib import suppress
+from copy import copy
 from pathlib import Path
 
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.files.locks import try_lock
 from petrel.protocol.errors import ApiError, PetrelError
+from petrel.protocol.tasks import get_task_directory
 from petrel.storage.blob_store import BlobStore
 from petrel.storage.disk import delete_paths
 from petrel.storage.fragment_store import FragmentStore
@@ -56,9 +58,15 @@ class DataDirectory:
                 raise DataDirectoryError(
                     f"{path} has {min(markers)}; this release reads {FORMAT_MARKER}"
                 )
+            if not sync_directory(path):
+                raise DataDirectoryError(
+                    f"the file system of {path} has no fsync of directories, which a node needs "
+                    "to save uploads; use a local disk"
+                )
             self._claim_directory()
             self._check_history(restore_id)
             create_directory(self.temporary_path)
+            create_directory(path / "fragments")
             self.fragments = FragmentStore(path / "fragments")
             self.blobs = BlobStore(path / "blobs", self.temporary_path)
             self.computed_blobs = BlobStore(self.temporary_path / "blobs", self.temporary_path)
@@ -70,6 +78,15 @@ class DataDirectory:
 
     def close(self) -> None:
         os.close(self._lock_descriptor)
+
+    def select_task(self, task: str) -> "DataDirectory":
+        """Return a view with the blobs of `task`, which no other task lists. Raises OSError."""
+        view, temporary_path = copy(self), self.temporary_path
+        view.blobs = BlobStore(get_task_directory(self.path / "blobs", task), temporary_path)
+        view.computed_blobs = BlobStore(
+            get_task_directory(temporary_path / "blobs", task), temporary_path
+        )
+        return view
 
     def _claim_directory(self) -> None:
         """Write the marker, unless another program uses a name under which a node deletes files."""
@@ -89,14 +106,14 @@ class DataDirectory:
     def _delete_temporary_files(self) -> None:
         """Delete only names that a node generates. A file that remains costs only its space."""
         paths = [self.temporary_path / "blobs" / str(n) for n in self.computed_blobs.list_blobs()]
+        paths += self.temporary_path.glob("blobs/tasks/*/*")
         with suppress(ApiError):
             delete_paths([*paths, *self.temporary_path.glob(f"*{TEMPORARY_SUFFIX}")])
-        with suppress(ApiError):
-            self.fragments.discard_replacement()
 
     def _sync_restored_files(self) -> None:
         """An operator may have copied them here without a sync."""
         blob_paths = [self.path / "blobs" / str(name) for name in self.blobs.list_blobs()]
+        blob_paths += [*self.path.glob("blobs/tasks/**/*"), *self.path.glob("blobs/tasks")]
         for path in [*blob_paths, self.restore_plan_path, self.path / "blobs", self.path]:
             with open_descriptor(path, os.O_RDONLY) as descriptor:
                 os.fsync(descriptor)

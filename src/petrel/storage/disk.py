@@ -1,5 +1,6 @@
 """Disk errors, free space, uncached reads and deletion, as the stores need them."""
 
+import ctypes
 import errno
 import fcntl
 import math
@@ -16,8 +17,7 @@ from petrel.files.directories import open_descriptor
 from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
-NEARLY_FULL_RESERVE_COUNT = 3
-"""A node takes longer to write two reserves of uploads than to notice and delete other files."""
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 
 RangeReader = Callable[[int, int], bytes]
 """Takes a size and an offset, like `os.pread`."""
@@ -74,6 +74,17 @@ def delete_paths(paths: Iterable[Path]) -> None:
         raise UnavailableError(min(failures))
 
 
+def deallocate_range(descriptor: int, offset: int, size: int) -> None:
+    """Free the blocks of a range, if the file system has sparse files. Raises OSError."""
+    if not size:
+        return
+    mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+    fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+    has_failed = fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(size))
+    if has_failed and (error_number := ctypes.get_errno()) != errno.EOPNOTSUPP:
+        raise OSError(error_number, os.strerror(error_number))
+
+
 def check_directory(path: Path, should_write: bool) -> None:
     """Raise OSError if no file can be stored in `path`. Only `should_write` tests the disk."""
     with open_descriptor(path, os.O_RDONLY) as descriptor:
@@ -90,12 +101,6 @@ def get_usable_bytes(path: Path) -> int:
     """Return the free space less a reserve, which keeps uploads from starving etcd and teachers."""
     free_bytes, reserve_bytes = _measure_space(path)
     return max(0, free_bytes - reserve_bytes)
-
-
-def is_nearly_full(path: Path) -> bool:
-    """Return whether optional files must go, so that they are gone before an upload is refused."""
-    free_bytes, reserve_bytes = _measure_space(path)
-    return free_bytes < NEARLY_FULL_RESERVE_COUNT * reserve_bytes
 
 
 def _measure_space(path: Path) -> tuple[int, int]:

@@ -10,6 +10,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from petrel.protocol.errors import IncompatibleError
+from petrel.protocol.tasks import DEFAULT_TASK
 
 TAG_SIZE = 16
 NONCE_SIZE = 12
@@ -64,9 +65,15 @@ class Keyring:
     It must know the generation of each round that the caller has seen open.
     """
 
-    def __init__(self, cluster_id: str, list_secrets: Callable[[], Mapping[int, bytes]]) -> None:
+    def __init__(
+        self,
+        cluster_id: str,
+        list_secrets: Callable[[], Mapping[int, bytes]],
+        task: str = DEFAULT_TASK,
+    ) -> None:
         self._cluster_id = cluster_id
-        self._list_secrets = list_secrets
+        self._list_cluster_secrets = list_secrets
+        self._task = task
 
     def get_secret(self, round_number: int) -> bytes:
         return select_generation(self._list_secrets(), round_number)
@@ -80,6 +87,13 @@ class Keyring:
     def seal(self, purpose: str, plaintext: bytes) -> bytes:
         """Encrypt with a random nonce, under the newest secret's key for `purpose`."""
         nonce, secret = os.urandom(NONCE_SIZE), self._list_newest_first()[0]
+        return nonce + self._create_aead(secret, purpose).encrypt(nonce, plaintext, None)
+
+    def seal_deterministically(self, purpose: str, plaintext: bytes) -> bytes:
+        """Like `seal`, with a keyed digest of `plaintext` as the nonce. It reveals equality."""
+        secret = self._list_newest_first()[0]
+        nonce_key = _derive_key(secret, f"nonce/{self._cluster_id}/{purpose}")
+        nonce = hmac.digest(nonce_key, plaintext, "sha256")[:NONCE_SIZE]
         return nonce + self._create_aead(secret, purpose).encrypt(nonce, plaintext, None)
 
     def unseal(self, purpose: str, sealed: bytes | memoryview) -> bytes:
@@ -101,6 +115,13 @@ class Keyring:
     def compute_digest(self, purpose: str, text: str) -> bytes:
         """Return a digest that only a holder of the newest secret can compute."""
         return [*self.compute_digests(purpose, text).values()][-1]
+
+    def _list_secrets(self) -> Mapping[int, bytes]:
+        """Every key, digest, sample and noise of a task derives from these, and so is its own."""
+        secrets = self._list_cluster_secrets()
+        if self._task == DEFAULT_TASK:
+            return secrets
+        return {first: _derive_key(each, f"task/{self._task}") for first, each in secrets.items()}
 
     def _list_newest_first(self) -> list[bytes]:
         return [*self._list_secrets().values()][::-1]

@@ -1,112 +1,108 @@
-"""A node's fragments: one sparse file per attempt, at `<round>/<attempt ID>`.
+"""Reading, verifying and deleting a node's fragments. `fragment_log.py` writes them.
 
-A record is a format version, a checksum and one fragment. The checksum is seeded with the attempt
-and the offset, so a misplaced record fails like a corrupt one. All methods block.
+Each round of each task has a directory of logs (`fragment_index.py`). A record is a format version,
+a checksum and one fragment. The checksum is seeded with the attempt and the record's offset, so a
+misplaced record fails like a corrupt one. All methods block.
 """
 
-import errno
 import os
 import resource
 import struct
-from collections.abc import Iterable, Iterator
+import threading
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
 
-from petrel.files.directories import create_directory, open_descriptor, sync_directory
+from petrel.files.directories import create_directory, open_descriptor
+from petrel.protocol.tasks import DEFAULT_TASK, RoundKey
 from petrel.storage.disk import (
-    RangeReader,
     check_directory,
     create_reader,
+    deallocate_range,
     delete_paths,
-    get_usable_bytes,
-    is_nearly_full,
     raise_if_exhausted,
     translate_disk_errors,
+)
+from petrel.storage.fragment_index import (
+    ENTRY_SIZE,
+    INDEX_SUFFIX,
+    LOG_SUFFIX,
+    RoundIndex,
+    Run,
+    encode_entry,
 )
 
 FORMAT_VERSION = 1
 RECORD_HEADER = struct.Struct("<QQ")
 RECORD_HEADER_SIZE = RECORD_HEADER.size
-MAX_BUFFERS_PER_WRITE = os.sysconf("SC_IOV_MAX")
+RUN_ALIGNMENT = 4096
+"""No disk block has two runs, so an append rewrites no synced one, and a deletion frees all."""
 
 
 class AttemptKey(NamedTuple):
     round_number: int
     attempt_id: str
+    task: str = DEFAULT_TASK
+
+    @property
+    def round_key(self) -> RoundKey:
+        return RoundKey(self.task, self.round_number)
 
 
 class Extent(NamedTuple):
-    """The offset of a record, and the size of its fragment."""
+    """The offset of a record among those of its attempt, and the size of its fragment."""
 
     offset: int
     size: int
 
 
-FragmentWrite = tuple[AttemptKey, int, bytes | memoryview]
-"""A file, the offset of a record, and its fragment."""
+Extents = Mapping[AttemptKey, list[Extent]]
+
+
+def build_header(name: AttemptKey, offset: int, fragment: bytes | memoryview) -> bytes:
+    seed = xxhash.xxh3_64_intdigest(name.attempt_id.encode(), offset)
+    return RECORD_HEADER.pack(FORMAT_VERSION, xxhash.xxh3_64_intdigest(fragment, seed))
 
 
 class FragmentStore:
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._replacement_path = directory / "replacement"
-        create_directory(directory)
+    """Its methods raise UnavailableError if the process lacks descriptors or memory."""
 
-    def is_nearly_full(self) -> bool:
-        """Raises ApiError."""
-        with translate_disk_errors():
-            return is_nearly_full(self._directory)
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._indexes: dict[RoundKey, RoundIndex] = {}
+        self._lock = threading.Lock()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """All jobs of a worker share the indexes that it has loaded."""
+        return _get_shared_store, (self.directory,)
 
     def check_storage(self, should_write: bool) -> None:
-        """Raise OSError if no fragment file can be stored."""
-        create_directory(self._directory)
-        check_directory(self._directory, should_write)
+        """Raise OSError if no log can be stored."""
+        create_directory(self.directory)
+        check_directory(self.directory, should_write)
 
-    def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
-        """Write without syncing, and adjacent records in one system call. Raises ApiError."""
+    def get_round_directory(self, key: RoundKey) -> Path:
+        prefix = "" if key.task == DEFAULT_TASK else f"{key.task}."
+        return self.directory / f"{prefix}{key.round_number}"
+
+    def list_rounds(self) -> set[RoundKey]:
         with translate_disk_errors():
-            self._require_space()
-            for name, offset, buffers in _join_records(writes):
-                _write_records(self._get_path(name), offset, buffers)
+            names = [path.name.rpartition(".") for path in self.directory.glob("*")]
+        return {RoundKey(task or DEFAULT_TASK, int(n)) for task, _, n in names if n.isdecimal()}
 
-    def write_replacement(self, writes: Iterable[FragmentWrite]) -> None:
-        """Like `write_fragments`, but to the store's one replacement file.
-
-        A repair in place would fail for ever on a sector that the disk cannot read or remap.
-        """
-        with translate_disk_errors():
-            self._require_space()
-            for _, offset, buffers in _join_records(writes):
-                _write_records(str(self._replacement_path), offset, buffers)
-
-    def commit_replacement(self, name: AttemptKey, extents: list[Extent]) -> None:
-        """Rename the replacement file to `name` once it is complete and synced. Raises ApiError."""
-        path = Path(self._get_path(name))
-        with translate_disk_errors():
-            if _sync_and_verify(self._replacement_path, name, extents, bypass_cache=True):
-                raise OSError(errno.EIO, "a rebuilt fragment file cannot be read back")
-            create_directory(path.parent)
-            self._replacement_path.replace(path)
-
-    def discard_replacement(self) -> None:
-        """Raises ApiError."""
-        delete_paths([self._replacement_path])
+    def load_index(self, key: RoundKey) -> RoundIndex:
+        """Return the round's index, with every entry that was written before this call."""
+        index = self._get_index(key)
+        index.load_new_entries()
+        return index
 
     def read_fragment(self, name: AttemptKey, extent: Extent) -> memoryview | None:
-        """Return None if the fragment is missing, unreadable or corrupt.
-
-        Raises UnavailableError if the process lacks descriptors or memory.
-        """
-        try:
-            with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
-                return _read_record(partial(os.pread, descriptor), name, extent)
-        except OSError as error:
-            raise_if_exhausted(error)
-            return None
+        """Return None if the fragment is missing, unreadable or corrupt."""
+        return next(self.read_fragments([(name, extent)]))
 
     def read_fragments(
         self, fragments: list[tuple[AttemptKey, Extent]]
@@ -116,147 +112,137 @@ class FragmentStore:
         Once one comes from the disk, the kernel is asked for all later ones, so that the disk
         reads them concurrently. Asking in advance would slow the reads of cached fragments.
         """
+        indexes = self._load_indexes(name for name, _ in fragments)
+        runs = [indexes[name].find_runs(name.attempt_id, e.offset) for name, e in fragments]
         initial_block_count, is_reading_ahead = _get_read_block_count(), False
-        for index, fragment in enumerate(fragments):
+        for index, (name, extent) in enumerate(fragments):
             if not is_reading_ahead and _get_read_block_count() > initial_block_count:
                 is_reading_ahead = True
-                for later_fragment in fragments[index:]:
-                    self._start_reading(*later_fragment)
-            yield self.read_fragment(*fragment)
+                for later_index in range(index, len(fragments)):
+                    _start_reading(runs[later_index], fragments[later_index][1])
+            yield _read_first_intact(runs[index], name, extent)
 
-    def sync_file(
-        self, name: AttemptKey, extents: list[Extent], bypass_cache: bool = True
-    ) -> list[Extent]:
-        """Return the extents that are missing, unreadable or corrupt; if none is, all are durable.
+    def find_unwritten_extents(self, extents: Extents) -> Extents:
+        """Return those of `extents` that the index lacks. No log is read."""
+        indexes = self._load_indexes(extents)
+        unwritten = {
+            name: [e for e in expected if not indexes[name].has_record(name.attempt_id, e.offset)]
+            for name, expected in extents.items()
+        }
+        return {name: missing for name, missing in unwritten.items() if missing}
 
-        Reading them back catches a file that was lost or replaced since the writes. A failed sync
-        marks its pages clean, and the next one falsely succeeds, so only a file's first sync may
-        omit `bypass_cache`. No error deletes the file. Raises ApiError.
+    def find_damaged_extents(self, extents: Extents) -> Extents:
+        """Return those of `extents` that are not intact on the disk; all others are durable.
+
+        It bypasses the page cache. No error deletes a file. Raises ApiError if a sync fails.
         """
-        path = Path(self._get_path(name))
+        indexes, damaged, segments = self._load_indexes(extents), {}, set()
+        for name, missing in extents.items():
+            for run in indexes[name].get_runs(name.attempt_id):
+                if intact := _verify_run(run, name, missing):
+                    missing = [extent for extent in missing if extent not in intact]
+                    segments.add(run.segment)
+            if missing:
+                damaged[name] = missing
+        # The writer of an entry may have ended before its sync.
+        for segment in segments:
+            with (
+                translate_disk_errors(),
+                suppress(FileNotFoundError),
+                open_descriptor(segment + INDEX_SUFFIX, os.O_RDONLY) as descriptor,
+            ):
+                os.fdatasync(descriptor)
+        return damaged
+
+    def delete_attempts(self, key: RoundKey, attempt_ids: Iterable[str]) -> None:
+        """Free the blocks of the runs that this process has loaded. Raises ApiError."""
+        index = self._get_index(key)
+        for attempt_id in attempt_ids:
+            runs = index.get_runs(attempt_id)
+            for run in runs:
+                with (
+                    translate_disk_errors(),
+                    suppress(FileNotFoundError),
+                    open_descriptor(run.segment + LOG_SUFFIX, os.O_WRONLY) as descriptor,
+                ):
+                    deallocate_range(descriptor, run.position, run.size + -run.size % RUN_ALIGNMENT)
+            index.remove_runs(attempt_id, runs)
+
+    def delete_rounds(self, keys: Iterable[RoundKey]) -> None:
+        """Raises ApiError, after all other deletions, if a file cannot be deleted."""
+        directories = list(map(self.get_round_directory, keys))
         with translate_disk_errors():
-            if missing := _sync_and_verify(path, name, extents, bypass_cache):
-                return missing
             try:
-                sync_directory(path.parent)
-                sync_directory(self._directory)
-            except FileNotFoundError:
-                return extents
-        return []
-
-    def list_files(self) -> set[AttemptKey]:
-        """Omit the files of a directory that is unreadable, or was removed meanwhile."""
-        names = set()
-        with translate_disk_errors():
-            for number, directory in self._list_directories():
-                try:
-                    attempt_ids = os.listdir(directory)  # noqa: PTH208 (paths cost more)
-                    names |= {AttemptKey(number, attempt_id) for attempt_id in attempt_ids}
-                except OSError as error:
-                    raise_if_exhausted(error)
-        return names
-
-    def delete_files(self, names: Iterable[AttemptKey], open_round: int) -> None:
-        """Delete `names`, and the empty directories of the rounds before `open_round`.
-
-        Raises ApiError, after all other deletions, if a file cannot be deleted.
-        """
-        with translate_disk_errors():
-            try:
-                delete_paths(Path(self._get_path(name)) for name in names)
+                delete_paths(path for directory in directories for path in directory.glob("*"))
             finally:
-                for number, directory in self._list_directories():
-                    if number < open_round:
-                        with suppress(OSError):
-                            directory.rmdir()
+                for directory in directories:
+                    with suppress(OSError):
+                        directory.rmdir()
 
-    def _list_directories(self) -> list[tuple[int, Path]]:
-        """Return each round's number and directory."""
-        paths = self._directory.glob("*")
-        return [(int(path.name), path) for path in paths if path.name.isdecimal()]
+    def _get_index(self, key: RoundKey) -> RoundIndex:
+        with self._lock:
+            if key not in self._indexes:
+                indexes = self._indexes.items()
+                self._indexes = {k: i for k, i in indexes if os.access(i.directory, os.F_OK)}
+                self._indexes[key] = RoundIndex(self.get_round_directory(key))
+            return self._indexes[key]
 
-    def _require_space(self) -> None:
-        create_directory(self._directory)
-        if get_usable_bytes(self._directory) == 0:
-            raise OSError(errno.ENOSPC, "only the reserve is free")
-
-    def _start_reading(self, name: AttemptKey, extent: Extent) -> None:
-        with suppress(OSError), open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
-            size = RECORD_HEADER_SIZE + extent.size
-            os.posix_fadvise(descriptor, extent.offset, size, os.POSIX_FADV_WILLNEED)
-
-    def _get_path(self, name: AttemptKey) -> str:
-        return f"{self._directory}/{name.round_number}/{name.attempt_id}"
+    def _load_indexes(self, names: Iterable[AttemptKey]) -> dict[AttemptKey, RoundIndex]:
+        load_index = cache(lambda task, number: self.load_index(RoundKey(task, number)))
+        return {name: load_index(name.task, name.round_number) for name in names}
 
 
-def _write_records(path: str, offset: int, buffers: list[bytes | memoryview]) -> None:
-    try:
-        descriptor = os.open(path, os.O_WRONLY, 0o600)
-    except FileNotFoundError:
-        Path(path).parent.mkdir(mode=0o700, exist_ok=True)
-        try:
-            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-        except FileNotFoundError:
-            # `delete_files` removed the directory. Only this file's sync may fail for that.
-            return
-    try:
-        if os.pwritev(descriptor, buffers, offset) < sum(map(len, buffers)):
-            raise OSError(errno.ENOSPC, "short write")
-    finally:
-        os.close(descriptor)
+@cache
+def _get_shared_store(directory: Path) -> FragmentStore:
+    return FragmentStore(directory)
 
 
-def _sync_and_verify(
-    path: Path, name: AttemptKey, extents: list[Extent], bypass_cache: bool
-) -> list[Extent]:
-    """Return the extents that are not intact. Raises OSError only if the sync fails."""
+def _read_range(path: str, size: int, position: int, bypass_cache: bool = False) -> memoryview:
+    """The result is empty if the range is unreadable."""
     try:
         descriptor = os.open(path, os.O_RDONLY)
+        try:
+            return memoryview(create_reader(descriptor, bypass_cache)(size, position))
+        finally:
+            os.close(descriptor)
     except OSError as error:
         raise_if_exhausted(error)
-        return extents
-    try:
-        # An uncached read first writes dirty pages, and the sync then reports their errors.
-        read_range = create_reader(descriptor, bypass_cache)
-        if missing := [e for e in extents if _read_record(read_range, name, e) is None]:
-            return missing
-        os.fdatasync(descriptor)
-    finally:
-        os.close(descriptor)
-    return []
+        return memoryview(b"")
+
+
+def _read_first_intact(runs: list[Run], name: AttemptKey, extent: Extent) -> memoryview | None:
+    for run in runs:
+        position = run.position + extent.offset - run.offset
+        record = _read_range(run.segment + LOG_SUFFIX, RECORD_HEADER_SIZE + extent.size, position)
+        if _is_intact(record, name, extent):
+            return record[RECORD_HEADER_SIZE:]
+    return None
+
+
+def _start_reading(runs: list[Run], extent: Extent) -> None:
+    for run in runs[:1]:
+        position, size = run.position + extent.offset - run.offset, RECORD_HEADER_SIZE + extent.size
+        with suppress(OSError), open_descriptor(run.segment + LOG_SUFFIX, os.O_RDONLY) as log:
+            os.posix_fadvise(log, position, size, os.POSIX_FADV_WILLNEED)
+
+
+def _verify_run(run: Run, name: AttemptKey, extents: list[Extent]) -> set[Extent]:
+    """Return those of `extents` that the disk has intact in `run`, with an intact index entry."""
+    contained = [extent for extent in extents if 0 <= extent.offset - run.offset < run.size]
+    entry = encode_entry(name.attempt_id, run.offset, run.size, run.position)
+    index_path = run.segment + INDEX_SUFFIX
+    if not contained or _read_range(index_path, ENTRY_SIZE, run.entry_position, True) != entry:
+        return set()
+    content = _read_range(run.segment + LOG_SUFFIX, run.size, run.position, bypass_cache=True)
+    return {e for e in contained if _is_intact(content[e.offset - run.offset :], name, e)}
+
+
+def _is_intact(content: memoryview, name: AttemptKey, extent: Extent) -> bool:
+    """Return whether `content` starts with the record of `extent`."""
+    fragment = content[RECORD_HEADER_SIZE : RECORD_HEADER_SIZE + extent.size]
+    return content[:RECORD_HEADER_SIZE] == build_header(name, extent.offset, fragment)
 
 
 def _get_read_block_count() -> int:
     """Return how many blocks this thread has read from disks."""
     return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
-
-
-def _join_records(
-    writes: Iterable[FragmentWrite],
-) -> list[tuple[AttemptKey, int, list[bytes | memoryview]]]:
-    """Return the file, the offset and the content of each run of adjacent records."""
-    runs = []
-    runs_by_end: dict[tuple[AttemptKey, int], list[bytes | memoryview]] = {}
-    for name, offset, fragment in writes:
-        buffers = runs_by_end.pop((name, offset), [])
-        if not buffers:
-            runs.append((name, offset, buffers))
-        buffers += _build_header(name, offset, fragment), fragment
-        if len(buffers) + 2 <= MAX_BUFFERS_PER_WRITE:
-            runs_by_end[name, offset + RECORD_HEADER_SIZE + len(fragment)] = buffers
-    return runs
-
-
-def _build_header(name: AttemptKey, offset: int, fragment: bytes | memoryview) -> bytes:
-    seed = xxhash.xxh3_64_intdigest(name.attempt_id.encode(), offset)
-    return RECORD_HEADER.pack(FORMAT_VERSION, xxhash.xxh3_64_intdigest(fragment, seed))
-
-
-def _read_record(read_range: RangeReader, name: AttemptKey, extent: Extent) -> memoryview | None:
-    try:
-        record = read_range(RECORD_HEADER_SIZE + extent.size, extent.offset)
-    except OSError as error:
-        raise_if_exhausted(error)
-        return None
-    fragment = memoryview(record)[RECORD_HEADER_SIZE:]
-    return fragment if record.startswith(_build_header(name, extent.offset, fragment)) else None

@@ -20,7 +20,7 @@ SLICE_ALIGNMENT = 64
 
 @dataclass(frozen=True)
 class Stripe:
-    """`nodes[position]` holds that fragment, at `extent` of its file for the upload."""
+    """`nodes[position]` holds that fragment, at `extent` of its records of the upload."""
 
     nodes: tuple[int, ...]
     extent: Extent
@@ -38,14 +38,30 @@ class Layout:
     placement: Placement
     holders: tuple[int, ...]
     data_fragment_count: int
+    stored_row_count: int | None = None
+    """Of each slice, unless it has every finding; see `sparse_slices.py`."""
 
     def __reduce__(self) -> tuple[object, ...]:
         """Another process computes the stripes once, instead of unpickling them each time."""
-        return get_layout, (self.geometry, self.placement, self.holders, self.data_fragment_count)
+        return get_layout, (*self._arguments, self.stored_row_count)
+
+    def select_rows(self, stored_row_count: int | None) -> "Layout":
+        return get_layout(*self._arguments, stored_row_count)
 
     @property
+    def _arguments(self) -> tuple[Geometry, Placement, tuple[int, ...], int]:
+        return self.geometry, self.placement, self.holders, self.data_fragment_count
+
+    def get_stored_size(self, slice_index: int) -> int:
+        """Return the size of what is encrypted of a shard's slice, or of the sample."""
+        size, finding_count = self.geometry.get_slice_size(slice_index), self.geometry.finding_count
+        if self.stored_row_count is None:
+            return size
+        return finding_count + size // finding_count * self.stored_row_count
+
+    @cached_property
     def padded_slice_size(self) -> int:
-        return -(-(self.geometry.max_slice_size + TAG_SIZE) // SLICE_ALIGNMENT) * SLICE_ALIGNMENT
+        return -(-(self.get_stored_size(0) + TAG_SIZE) // SLICE_ALIGNMENT) * SLICE_ALIGNMENT
 
     @cached_property
     def stripes(self) -> list[Stripe]:
@@ -59,7 +75,8 @@ class Layout:
         stripes = [
             Stripe(nodes, Extent(index * stride, size), code) for index, nodes in enumerate(groups)
         ]
-        sample_extent = Extent(len(stripes) * stride, self.geometry.sample_size + TAG_SIZE)
+        sample_size = self.get_stored_size(self.geometry.sample_slice_index)
+        sample_extent = Extent(len(stripes) * stride, sample_size + TAG_SIZE)
         sample_code = get_stripe_code(1, len(self.holders))
         return [*stripes, Stripe(self.holders, sample_extent, sample_code)]
 
@@ -90,9 +107,15 @@ class Layout:
         return {frozenset(stripe.nodes) for stripe in self.stripes}
 
 
-@lru_cache(maxsize=64)
 def get_layout(
-    geometry: Geometry, placement: Placement, holders: tuple[int, ...], data_fragment_count: int
+    geometry: Geometry,
+    placement: Placement,
+    holders: tuple[int, ...],
+    data_fragment_count: int,
+    stored_row_count: int | None = None,
 ) -> Layout:
     """Construct a Layout, sharing the stripes of equal ones."""
-    return Layout(geometry, placement, holders, data_fragment_count)
+    return _create_layout(geometry, placement, holders, data_fragment_count, stored_row_count)
+
+
+_create_layout = lru_cache(maxsize=256)(Layout)

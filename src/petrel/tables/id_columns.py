@@ -17,6 +17,7 @@ ID_NAME = re.compile(r"^id_|id$|name$|path$|image|img|file")
 IMAGE_EXTENSION = r"\.(png|jpe?g|dcm|dicom|tiff?|bmp|gif|webp|npy|nii(\.gz)?)$"
 FILE_NAME = re.compile(f"(?i).+{IMAGE_EXTENSION}")
 NUMBER_RUN = re.compile(r"[\da-fA-F]*\d[\da-fA-F]*")
+METADATA_INDEX_PROBLEM = "exists only as pandas metadata, which a sort in Arrow leaves unchanged"
 
 
 def sample_cells(table: SourceTable, column_index: int) -> pa.Array:
@@ -81,16 +82,29 @@ def check_other_id_columns(
             raise TableError(describe_two_id_columns(table, id_column, index))
 
 
+def describe_metadata_indices(table: SourceTable, *column_indices: int) -> str:
+    """Return a clause for each such column. --id-column overrides that check too."""
+    return "".join(
+        f"; column {table.get_label(index)!r} also {METADATA_INDEX_PROBLEM}"
+        for index in column_indices
+        if table.names[index] in table.metadata_index_names
+    )
+
+
 def describe_two_id_columns(table: SourceTable, first_column: int, second_column: int) -> str:
     first, second = map(table.get_label, (first_column, second_column))
     problem = f"columns {first!r} and {second!r} could both identify the rows"
     counters = [index for index in (first_column, second_column) if is_row_counter(table, index)]
+    suffix = describe_metadata_indices(table, first_column, second_column)
     if len(counters) != 1:
-        return f"{problem}; select one with --id-column, and skip the other with --ignore-column"
+        return (
+            f"{problem}{', and both seem to count them' if counters else ''}; select one with "
+            f"--id-column, and skip the other with --ignore-column{suffix}"
+        )
     counter, other = (first, second) if counters == [first_column] else (second, first)
     return (
         f"{problem}, and {counter!r} seems to count them; if so, pass --id-column {other!r} "
-        f"--ignore-column {counter!r}"
+        f"--ignore-column {counter!r}{suffix}"
     )
 
 

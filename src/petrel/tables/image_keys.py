@@ -3,9 +3,15 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.proxy_set import MAX_IMAGE_COUNT, MAX_IMAGE_ID_BYTES, Indices
+from petrel.tables.image_index import match_moved_paths, match_respelled_ids
+
+MAX_EXAMPLE_COUNT = 3
+MIN_BATCH_ID_COUNT = 2**16
+"""Matching copies its IDs several times, so batches bound a node's memory."""
 
 
 class ImageKeyAssigner:
@@ -37,6 +43,33 @@ class ImageKeyAssigner:
         is_selected = keys >= min_key
         rows = self._find_rows(_split_lines(image_id_file).filter(is_selected))
         self.keys[rows[rows >= 0]] = keys[is_selected][rows >= 0]
+
+    def find_respellings(
+        self,
+        is_added: NDArray[np.bool_],
+        image_id_file: bytes,
+        was_used: NDArray[np.bool_],
+        is_withdrawn: NDArray[np.bool_],
+    ) -> tuple[Indices, list[str]]:
+        """Return the added rows that respell an ID of an earlier set, and a few examples.
+
+        The last two masks select from `image_id_file`. Two files of one set can share a stem, so
+        another directory or extension counts only if the earlier image is withdrawn.
+        """
+        rows, earlier_ids = np.flatnonzero(is_added), _split_lines(image_id_file)
+        added_ids, earlier_rows = self._image_ids.take(rows), np.full(len(rows), -1)
+        for match_ids, mask in [(match_moved_paths, is_withdrawn), (match_respelled_ids, was_used)]:
+            candidates, step = np.flatnonzero(mask), max(len(rows), MIN_BATCH_ID_COUNT)
+            for start in range(0, len(candidates), step):
+                batch = candidates[start : start + step]
+                found = match_ids(added_ids, earlier_ids.take(batch))
+                earlier_rows[found >= 0] = batch[found[found >= 0]]
+        pa.default_memory_pool().release_unused()
+        rows, earlier_rows = rows[earlier_rows >= 0], earlier_rows[earlier_rows >= 0]
+        return rows, [
+            f"{self.get_image_id(row)!r} for {earlier_ids[earlier_row].as_py()[:-1]!r}"
+            for row, earlier_row in zip(rows[:MAX_EXAMPLE_COUNT], earlier_rows, strict=False)
+        ]
 
     def _find_rows(self, image_ids: pa.Array) -> Indices:
         rows = pc.index_in(image_ids, self._image_ids, memory_pool=pa.system_memory_pool())

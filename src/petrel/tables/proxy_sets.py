@@ -15,7 +15,7 @@ from petrel.tables.files import prefix_errors, read_table
 from petrel.tables.id_columns import FILE_NAME, ID_NAME, check_id_header
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
 from petrel.tables.remarks import (
-    find_inner_note_row,
+    find_inner_note_rows,
     find_irregular_id_row,
     find_remark_row,
     find_summary_row,
@@ -37,18 +37,22 @@ METADATA_NAME = re.compile(
 
 
 def read_proxy_table(
-    path: Path, options: ColumnOptions, findings: Sequence[str] = ()
+    path: Path,
+    options: ColumnOptions,
+    findings: Sequence[str] = (),
+    allow_irregular_ids: bool = False,
 ) -> tuple[list[str], list[str]]:
     """Return the image IDs, and `findings` or else the other columns' names. Raises TableError."""
     with prefix_errors(path):
         table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
         selection = select_columns(table, SCHEMA, options, _find_id_column)
         image_ids = _read_image_ids(selection)
-        if options.id_column is None and (row := find_inner_note_row(image_ids)) is not None:
+        if not allow_irregular_ids and (rows := find_inner_note_rows(image_ids)):
+            cells = (f"{selection.table.describe_row(i)}: {image_ids[i][:40]!r}" for i in rows)
             raise TableError(
-                f"{selection.table.describe_row(row)}: {image_ids[row][:40]!r} differs in form "
-                "from the other IDs. Delete the row if it is a note; if every row is an image, "
-                f"confirm that with --id-column {table.get_label(selection.id_column)!r}"
+                f"{' and '.join(cells)} {'differ' if rows[1:] else 'differs'} in form from the "
+                "other IDs. Delete each row that is a note; if every row is an image, pass "
+                "--allow-irregular-ids"
             )
         if not findings:
             _check_finding_columns(selection)
@@ -116,7 +120,7 @@ def check_finding_names(findings: Sequence[str]) -> None:
     # Sites' files are matched to findings in any letter case.
     name_counts = Counter(name.casefold() for name in ["image_id", *findings])
     for finding in findings:
-        if not _is_valid_name(finding):
+        if not is_valid_name(finding):
             raise TableError(f"a finding is named {finding[:40]!r}; {NAME_RULE}")
         if name_counts[finding.casefold()] > 1:
             raise TableError(f"the column name {finding!r} occurs more than once")
@@ -134,7 +138,7 @@ def _read_image_ids(selection: Selection) -> list[str]:
 
     first_rows: dict[str, int] = {}
     for row_index, image_id in enumerate(image_ids):
-        if not _is_valid_name(image_id):
+        if not is_valid_name(image_id):
             raise TableError(f"{describe_id(row_index)} is invalid; {NAME_RULE}")
         if (first_row := first_rows.setdefault(image_id, row_index)) != row_index:
             raise TableError(
@@ -161,5 +165,5 @@ def _read_image_ids(selection: Selection) -> list[str]:
     return image_ids
 
 
-def _is_valid_name(name: str) -> bool:
+def is_valid_name(name: str) -> bool:
     return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and not has_formula(name)

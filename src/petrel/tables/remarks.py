@@ -46,13 +46,13 @@ def find_irregular_id_row(image_ids: Sequence[str]) -> int | None:
     return None
 
 
-def find_inner_note_row(image_ids: Sequence[str]) -> int | None:
-    """Return one of a few rows that are no file name among file names, or text among codes."""
+def find_inner_note_rows(image_ids: Sequence[str]) -> list[int]:
+    """Return the few rows that are no file name among file names, or text among codes."""
     max_count = min(MAX_FOOTER_ROW_COUNT, (len(image_ids) - 1) // 2)
     rows = [row for row, text in enumerate(image_ids) if not FILE_NAME.fullmatch(text)]
     if len(rows) > max_count:
         rows = [row for row in rows if " " in image_ids[row]]
-    return rows[0] if 0 < len(rows) <= max_count else None
+    return rows if len(rows) <= max_count else []
 
 
 def find_irregular_name_row(names: Sequence[str]) -> int | None:

@@ -7,9 +7,10 @@ from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from petrel.protocol.admin_messages import Rosters, check_name
 from petrel.protocol.errors import ApiError
 from petrel.protocol.names import fold_name, match_findings, normalize_name
+from petrel.protocol.operator.fields import check_name
+from petrel.protocol.operator.sites import Rosters
 from petrel.tables.columns import (
     Selection,
     find_value_name,

@@ -18,6 +18,7 @@ from tests.faults.history import History
 
 CHECKS = [
     responses.check_signatures,
+    responses.check_document_tasks,
     responses.check_error_responses,
     responses.check_receipt_ownership,
     receipts.check_receipt_uniqueness,

@@ -38,6 +38,7 @@ def check_vote_counts(evidence: Evidence):
     may_drop_votes = settings.enable_screening or settings.enable_collusion_filter
     quorum = compute_quorum(deployment)
     checked_round, was_trusted = 0, np.zeros(deployment.shape, bool)
+    had_quorum = was_trusted.copy()
     for teacher in evidence.teachers:
         manifest, predictions = teacher.manifest, teacher.predictions
         checked_round = manifest.round
@@ -56,13 +57,16 @@ def check_vote_counts(evidence: Evidence):
             suspects = _get_common_voters(predictions, has_vote, is_extra)
             detail = f"{is_extra.sum()} cells; {context}; counted twice: {suspects}"
             yield Violation("P5", "published_below_quorum", detail)
-        is_tested = ~was_trusted & (vote_counts < _compute_untested_vote_count(deployment))
+        # A cell restarts only with its first quorum. If it fails the test then, it needs a retest.
+        lacks_margin = vote_counts < _compute_untested_vote_count(deployment)
+        is_tested = ~was_trusted & (had_quorum | lacks_margin)
         is_missing = ~np.where(is_tested, is_published, is_trusted) & (vote_counts >= quorum)
         if not may_drop_votes and is_missing.any():
             suspects = _get_common_voters(predictions, has_vote, is_missing)
             detail = f"{is_missing.sum()} cells; {context}; skipped: {suspects}"
             yield Violation("P2", "withheld_at_quorum", detail)
         was_trusted |= is_trusted
+        had_quorum |= vote_counts >= quorum
     if checked_round < evidence.final_round:
         detail = f"teachers are checked up to round {checked_round} of {evidence.final_round}"
         yield Violation("P8", "incomplete_history", detail)

@@ -38,6 +38,12 @@ def check_signatures(evidence: Evidence):
             yield Violation("P8", "invalid_signature", f"{error}: {operation}")
 
 
+def check_document_tasks(evidence: Evidence):
+    for operation, document in evidence.receipt_responses + evidence.manifest_responses:
+        if document.task != evidence.deployment.task:
+            yield Violation("P6", "document_of_another_task", str(operation))
+
+
 def check_error_responses(evidence: Evidence):
     """All tokens and bodies are valid, so an error such as 401, 422 or 500 is a wrong answer."""
     for operation in evidence.history.get_events(Operation):

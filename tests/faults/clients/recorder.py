@@ -42,7 +42,9 @@ class Recorder:
 
     async def send_request(self, operation: Operation, headers=None, data=None) -> Operation:
         """Send and record `operation`. A cancelled request is recorded with an unknown outcome."""
-        url = self.deployment.endpoints[operation.node_index] + operation.path
+        url = self.deployment.endpoints[operation.node_index] + self.deployment.get_route(
+            operation.path
+        )
         tokens = {OPERATOR: self.deployment.admin_token, **self.deployment.site_tokens}
         headers = {"Authorization": f"Bearer {tokens[operation.site]}", **(headers or {})}
         if self.endpoints_version:
@@ -64,7 +66,8 @@ class Recorder:
         challenge = "none" if (operation.site, operation.method) == (OPERATOR, "POST") else None
         for _ in range(MAX_PROOF_COUNT):
             if challenge is not None:
-                message = f"{PROOF_HEADER}\n{challenge}\n{operation.path}\n".encode()
+                target = self.deployment.get_route(operation.path)
+                message = f"{PROOF_HEADER}\n{challenge}\n{target}\n".encode()
                 algorithm = ec.ECDSA(hashes.SHA256())
                 signature = self.deployment.cluster_key.sign(message + (data or b""), algorithm)
                 headers = headers | {PROOF_HEADER: f"{challenge}:{signature.hex()}"}

@@ -33,7 +33,8 @@ class Sender:
         """Return new predictions, under `key` or a new idempotency key."""
         body_ids = (f"{site}-{number}" for number in self._key_counter)
         body_id = next(id_ for id_ in body_ids if choose_body_format(id_) in self.body_formats)
-        return Upload(site, key or body_id, body_id, self.deployment.shape)
+        site_index = self.deployment.site_names.index(site)
+        return Upload(site, key or body_id, body_id, self.deployment.shape, site_index)
 
     def start_task(self, coroutine) -> asyncio.Task:
         task = asyncio.create_task(coroutine)

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from petrel.metadata.schedule import ARRIVAL_GRACE
+from petrel.metadata.rounds.schedule import ARRIVAL_GRACE
 from tests.faults.clients.hostile_traffic import HOSTILE_BEHAVIOURS
 from tests.faults.clients.sender import Sender
 

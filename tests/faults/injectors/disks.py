@@ -6,7 +6,7 @@ import os
 from collections import Counter
 from contextlib import ExitStack, asynccontextmanager, suppress
 
-from petrel.metadata.history import HISTORY_FILES
+from petrel.metadata.records import HISTORY_FILES
 from petrel.protocol.errors import ApiError
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved

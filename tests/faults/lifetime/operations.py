@@ -9,14 +9,14 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from petrel.client.errors import HistoryForkError
-from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.operator.nodes import EndpointList
 from petrel.server.config import read_secrets
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.admin.small_network import NAMES, SITE_INDICES, start_small_network
 from tests.admin.test_proxy_set_update import OLD_IDS, write_table
 from tests.faults.lifetime.record import Record, Recovery, Rotation
 from tests.faults.lifetime.sites import Sites
-from tests.metadata.member_cluster import copy_sparse_file, delete_stamps
+from tests.metadata.member_cluster import copy_sparse_file, delete_reference_files
 
 SETTINGS = {"storage.kept_state_count": 1000}
 POISONING_INDICES = (0, 1)
@@ -171,7 +171,7 @@ class Operations:
             destination = self.cluster.get_data_directory(index)
             shutil.rmtree(destination, ignore_errors=True)
             shutil.copytree(copy.path / str(index), destination, copy_function=copy_sparse_file)
-            delete_stamps(self.cluster.get_node_directory(index), destination)
+            delete_reference_files(self.cluster.get_node_directory(index), destination)
         self._start_nodes()
         wait_until(lambda: self.operator.get_status().fork)
         # The first answer that proves the commit of the evidence may be a site's.
@@ -191,7 +191,8 @@ class Operations:
         versions = [manifest.version for manifest in self.operator.list_teachers(10_000)]
         with self.network.create_client() as client:
             record.final_teachers = [
-                client.get_teacher(version, include_provisional=True) for version in versions
+                client.get_teacher(version, include_provisional=True).confirm_order()
+                for version in versions
             ]
         for index in SITE_INDICES:
             with self.network.create_client(index) as client:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from petrel.client.proxy_set import ProxySet
-from petrel.client.teacher import Teacher
+from petrel.client.teachers.teacher import Teacher
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Receipt
 from petrel.server.config import KeyPair

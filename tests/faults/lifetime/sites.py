@@ -17,7 +17,7 @@ from tests.faults.lifetime.record import Failure, Read, Upload
 
 POLL_INTERVAL_SECONDS = 0.25
 ALL_CELLS = SimpleNamespace(image_ids=sorted({*OLD_IDS, *NEW_IDS}), findings=NEW_FINDINGS)
-"""Sites score these, so that they agree on an image whichever set they have accepted."""
+"""Sites score these, so that they agree on an image whichever set they use."""
 
 
 class Sites:
@@ -49,6 +49,7 @@ class Sites:
     def _run_site(self, index):
         with self.network.create_client(index) as client:
             proxy_set, last_round, upload_count, values = client.get_proxy_set(), 0, 0, None
+            client.proxy_set_id = proxy_set.id
             while not self._stop_event.wait(POLL_INTERVAL_SECONDS):
                 teacher = None
                 with self._record_failure():
@@ -56,7 +57,8 @@ class Sites:
                 with self._record_failure():
                     is_outdated = teacher and teacher.manifest.proxy_set != proxy_set.id
                     if is_outdated and values is None and index in self.accepting_indices:
-                        proxy_set = client.accept_proxy_set()
+                        proxy_set = client.get_newest_proxy_set()
+                        client.proxy_set_id = proxy_set.id
                     if values is None and client.get_current_round().round != last_round:
                         upload_count += 1
                         values = self._create_values(index, proxy_set, upload_count)

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from tests.faults.testbed.commands import run_command
+from tests.faults.testbed.orphans import wait_until_orphans_exit
 
 DISK_SIZE_BYTES = 2**32
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -17,7 +18,7 @@ LOOP_DEVICE_MAJOR = 7
 
 
 class Disk:
-    """The methods that replace content require that no process has the disk open."""
+    """The methods that replace content require that the node has exited, and await its children."""
 
     def __init__(self, mount_point: Path):
         self._mount_point = mount_point
@@ -39,8 +40,13 @@ class Disk:
         options = "loop,noinit_itable,noauto_da_alloc,commit=600"
         run_command("mount", "-o", options, self._image_path, self._mount_point)
 
+    def _unmount(self):
+        wait_until_orphans_exit()
+        run_command("umount", self._mount_point)
+
     def drop_unsynced_writes(self):
         """Recover the file system as after a power cut."""
+        wait_until_orphans_exit()  # EIO would end an etcd member that has outlived its node.
         self.stop_file_system()
         self.mount_again()
 
@@ -57,16 +63,17 @@ class Disk:
             os.close(descriptor)
 
     def mount_again(self):
-        run_command("umount", self._mount_point)
+        self._unmount()
         self._mount()
 
     def erase(self):
-        run_command("umount", self._mount_point)
+        self._unmount()
         self._image_path.unlink()
         self._format()
 
     def save_backup(self):
         """Copy the data directory, like a snapshot; its writers must be stopped or paused."""
+        wait_until_orphans_exit()
         if self._backup_directory.exists():
             shutil.rmtree(self._backup_directory)
         _copy_directory(self.data_directory, self._backup_directory)

@@ -50,7 +50,7 @@ def add_host(index: int):
 
 def drop_packets(links):
     """Drop packets silently. Each link is (source node, destination node, destination ports)."""
-    return _apply_rules(
+    return apply_rules(
         f"from {get_host(source)} to {get_host(destination)}"
         + (f" ipproto tcp dport {ports.start}-{ports.stop - 1}" if ports else "")
         for source, destination, ports in links
@@ -59,12 +59,12 @@ def drop_packets(links):
 
 def drop_replies(node_index: int, port: int):
     """Drop what the server on `port` sends, also to its own node; requests still arrive."""
-    return _apply_rules([f"ipproto tcp sport {port}"], node_index)
+    return apply_rules([f"ipproto tcp sport {port}"], node_index)
 
 
 @contextmanager
-def _apply_rules(selectors, node_index=None):
-    rules = [f"priority 10 {selector} blackhole" for selector in selectors]
+def apply_rules(selectors, node_index=None, action="priority 10 blackhole"):
+    rules = [f"{selector} {action}" for selector in selectors]
     _run_ip([f"rule add {rule}" for rule in rules], node_index)
     try:
         yield

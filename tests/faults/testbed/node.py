@@ -16,9 +16,9 @@ from tests.faults.testbed.commands import run_command
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import REPOSITORY_DIRECTORY, RUNTIME_DIRECTORY
 from tests.faults.testbed.network import build_namespace_prefix
+from tests.faults.testbed.orphans import EXIT_TIMEOUT_SECONDS, wait_until_orphans_exit
 from tests.faults.testbed.tracer import tamper_with_syncs
 
-EXIT_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 5
 
 
@@ -121,6 +121,7 @@ def kill_nodes(nodes: list[Node]):
     while running := [child for child in children if child.is_running()]:
         assert time.monotonic() < deadline, f"{running} did not exit with the node"
         time.sleep(0.002)
+    wait_until_orphans_exit()  # A node may have exited by itself before its children were listed.
 
 
 def _stop_processes(processes):

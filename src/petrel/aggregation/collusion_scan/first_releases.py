@@ -11,21 +11,20 @@ import numpy as np
 
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats
-from petrel.aggregation.release import Tile
+from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.state import State, select_released_cells
 from petrel.aggregation.statistics import SiteStatistics
-from petrel.aggregation.support import count_support, select_unverified_cells
+from petrel.aggregation.support import count_support
+from petrel.aggregation.tile import Tile
 from petrel.protocol.codes import MAX_CODE, Codes
 
 
-def list_candidate_findings(
+def select_candidate_cells(
     inputs: RoundInputs, statistics: SiteStatistics, parent_state: State
-) -> set[int]:
-    """Return the findings that would have a first release if no counted site abstained."""
-    tile = Tile(inputs, statistics, *np.empty((3, 0), np.uint8))
+) -> Mask:
+    """Return [image, finding]: a cell would have a first release if no counted site abstained."""
     voter_counts = np.count_nonzero(statistics.weights, axis=0).astype(np.int32)
-    return _list_findings(tile, parent_state, voter_counts[:, None])
+    return _select_cells(inputs, statistics, parent_state, voter_counts[:, None])
 
 
 def list_first_release_findings(
@@ -38,12 +37,14 @@ def list_first_release_findings(
     """Return the findings on which `combine_shard` of these arguments makes a first release."""
     tile = Tile.from_votes(inputs, statistics, votes, levels)
     vote_counts = np.zeros(parent_state.T.shape, np.int32)
-    for index in list_candidate_findings(inputs, statistics, parent_state):
+    is_candidate = select_candidate_cells(inputs, statistics, parent_state)
+    for index in np.flatnonzero(is_candidate.any(axis=0)):
         voters, centers = statistics.voters[index].counted, np.zeros(len(parent_state), np.int32)
         vote_counts[index] = count_support(
             votes[:, index], tile.tables[:, index], voters, centers, radius=MAX_CODE
         )
-    return _list_findings(tile, parent_state, vote_counts)
+    is_first_release = _select_cells(inputs, statistics, parent_state, vote_counts)
+    return set(np.flatnonzero(is_first_release.any(axis=0)).tolist())
 
 
 def add_limits(inputs: RoundInputs, pairs: Iterable[tuple[int, int]]) -> RoundInputs:
@@ -54,8 +55,8 @@ def add_limits(inputs: RoundInputs, pairs: Iterable[tuple[int, int]]) -> RoundIn
     return replace(inputs, is_limited=is_limited)
 
 
-def _list_findings(tile: Tile, parent_state: State, vote_counts: Integers) -> set[int]:
-    parent = parent_state.T
-    is_unverified = select_unverified_cells(tile.inputs, parent, vote_counts, tile.quorums)
-    _, is_first_release = select_released_cells(parent, tile.get_tiers(vote_counts) - is_unverified)
-    return set(np.flatnonzero(is_first_release.any(axis=1)).tolist())
+def _select_cells(
+    inputs: RoundInputs, statistics: SiteStatistics, parent_state: State, vote_counts: Integers
+) -> Mask:
+    tiers = Tile(inputs, statistics, *np.empty((3, 0), np.uint8)).get_tiers(vote_counts)
+    return select_released_cells(parent_state.T, tiers)[1].T

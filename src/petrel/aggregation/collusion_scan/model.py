@@ -21,6 +21,7 @@ from petrel.protocol.codes import Codes
 FACTOR_COUNT = 64
 MIN_SITES_PER_FACTOR = 4
 RIDGE = 0.05
+WHITENING_ITERATION_COUNT = 3
 EXTREME_GROUP_COUNT = 2
 SAMPLE_GROUP_COUNT = 30
 
@@ -55,7 +56,7 @@ class ScanModel:
     calibration: Calibration
     whitening: Whitening
     directions: Floats
-    """[site, group]: groups that stand out in the sample, which may well be honest families."""
+    """[site, group]: groups that stand out in the sample, which may well be honest."""
 
     def whiten_votes(self, votes: Codes) -> tuple[Floats, Floats]:
         """Return the patterns of `votes` [site, image], and the whitened patterns."""
@@ -84,15 +85,19 @@ def mark_largest(loadings: Floats, count: int) -> Mask:
     return np.asarray(loadings >= np.partition(loadings, -count, axis=0)[-count])
 
 
-def _fit_whitening(patterns: Floats, mask: Floats, generator: np.random.Generator) -> Whitening:
-    """Alternate subspace iteration with estimates of each site's unexplained variance."""
+def _fit_whitening(patterns: Floats, mask: Mask, generator: np.random.Generator) -> Whitening:
+    """Alternate subspace iteration with estimates of each site's unexplained variance.
+
+    It overwrites `patterns`.
+    """
     site_count, image_count = patterns.shape
     factor_count = min(FACTOR_COUNT, site_count // MIN_SITES_PER_FACTOR, image_count)
-    vote_counts = np.maximum(mask.sum(axis=1), 1)
+    vote_counts = np.maximum(mask.sum(axis=1, dtype=np.float32), 1)
     scales = np.ones((site_count, 1), np.float32)
     scores = generator.standard_normal((factor_count, image_count), np.float32)
-    for iteration in range(3):
-        scaled = patterns * scales
+    scratch, has_all_votes = np.empty_like(patterns), mask.all()
+    for iteration in range(WHITENING_ITERATION_COUNT):
+        scaled = np.multiply(patterns, scales, out=scratch)
         for _ in range(2):
             factors = np.linalg.qr(scaled @ scores.T)[0]
             scores = factors.T @ scaled
@@ -105,8 +110,14 @@ def _fit_whitening(patterns: Floats, mask: Floats, generator: np.random.Generato
             leverages = sum_squares(scores * variances**-0.5) + EPSILON
             weights = np.minimum(np.median(leverages) / leverages, 1)
             weights /= np.sqrt(np.square(weights).mean())
-            patterns, scores = patterns * weights, scores * weights
-        residuals = (patterns - (factors / scales) @ scores) * mask
+            patterns *= weights
+            scores *= weights
+        if iteration == WHITENING_ITERATION_COUNT - 1:
+            break
+        residuals = np.matmul(factors / scales, scores, out=scratch)
+        np.subtract(patterns, residuals, out=residuals)
+        if not has_all_votes:
+            residuals *= mask
         unexplained_shares = np.maximum(1 - sum_squares(factors.T), 0.1)
         errors = sum_squares(residuals.T) / vote_counts / np.square(unexplained_shares)
         scales = (errors[:, None] + RIDGE) ** -0.5
@@ -116,7 +127,7 @@ def _fit_whitening(patterns: Floats, mask: Floats, generator: np.random.Generato
 def _find_groups(whitening: Whitening, group_size: int, generator: np.random.Generator) -> Mask:
     """Return [site, group]: the least and most predictable sites, and groups that move together.
 
-    Colluders that hide a shift in noise, copy the consensus or pose as a family are such groups.
+    Colluders that hide a shift in noise, copy the consensus or share an error are such groups.
     """
     factors = whitening.factors
     weighted = factors * (1 - np.square(1 - whitening.shrinkages.T))

@@ -9,12 +9,14 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
-from petrel.aggregation.collusion_scan.patterns import compute_deviations
 from petrel.aggregation.collusion_scan.search import GroupSearch
 from petrel.aggregation.collusion_scan.selection import (
     Selection,
     find_best_images,
+    gather_votes,
+    get_max_image_count,
     score_images,
+    shorten_selection,
 )
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
@@ -22,10 +24,11 @@ from petrel.aggregation.levels import Floats, apply_tables, build_tables
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, Codes
 from petrel.protocol.vote_formats import VoteFormat
-from petrel.protocol.votes import Rows, get_votes
+from petrel.protocol.votes import RANGE_SIZE, Rows
 
-PANEL_SITE_COUNT = 256
-"""The pass over all images scores the votes of this many sites, drawn secretly in every round."""
+MIN_PANEL_SITE_COUNT, MAX_PANEL_SITE_COUNT, SITES_PER_PANEL_SITE = 256, 1024, 5
+"""The pass over all images scores the votes of a *panel* of sites, drawn secretly in every round.
+A small panel of a large network often has too few of a small group's members."""
 MIN_GROUP_SIZE = 4
 """A few honest sites with one architecture often err together."""
 MIN_IMAGE_COUNT = 100
@@ -60,38 +63,40 @@ class FindingScan:
     fault_budget: int
     max_limited_count: int
     image_count: int
+    sample_image_count: int
     vote_format: VoteFormat
     seeds: NDArray[np.uint64]
 
     def fit_panel_model(self, sample: Rows) -> ScanModel:
         """Return the model that `select_images` needs."""
-        return self._fit_model(sample, PANEL_SITE_COUNT)[0]
+        count = max(len(self.rows) // SITES_PER_PANEL_SITE, MIN_PANEL_SITE_COUNT)
+        return self._fit_model(sample, min(count, MAX_PANEL_SITE_COUNT))[0]
 
     def select_images(self, model: ScanModel, images: range, shard: Rows) -> Selection:
         """Return the shard's part of the selection, without images that only rounding scatters."""
-        votes, levels = self.vote_format.read_tile(shard[self.rows])
-        panel_votes, step = votes[model.rows], 0.0
+        _, levels = self.vote_format.read_tile(shard[self.rows, :RANGE_SIZE])
+        panel_votes, step = shard[self.rows[model.rows]], 0.0
         if levels is not None:
             tables = _build_tables(levels, self.sites)
-            panel_votes = unpack_votes(panel_votes, tables[model.rows], len(images))
+            panel_votes = unpack_votes(panel_votes[:, RANGE_SIZE:], tables[model.rows], len(images))
             step = CODES_PER_LOGIT * float(np.median(np.diff(levels[model.rows, :-1])))
-        columns = np.flatnonzero(compute_deviations(panel_votes) >= MIN_DEVIATION_STEPS * step)
-        if len(columns) < len(images):
-            panel_votes = panel_votes.take(columns, axis=1)
-        scores = score_images(model, panel_votes)
-        best = find_best_images(scores, len(votes), len(images) / self.image_count)
-        columns = columns[best]
+        scores, deviations = score_images(model, panel_votes)
+        columns = np.flatnonzero(deviations >= MIN_DEVIATION_STEPS * step)
+        count = get_max_image_count(len(self.rows), len(images) / self.image_count)
+        columns = columns[find_best_images(scores.take(columns, axis=1), count)]
         if levels is None:
-            return Selection(images.start + columns, scores[:, best], votes[:, columns].T)
-        selected = np.take_along_axis(tables, get_votes(votes, columns), axis=1)
-        return Selection(images.start + columns, scores[:, best], selected.T)
+            selected = shard[self.rows][:, columns].T
+        else:
+            selected = gather_votes(shard[:, RANGE_SIZE:], tables, self.rows, columns)
+        return Selection(images.start + columns, scores[:, columns], selected)
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""
         if self.image_count < MIN_IMAGE_COUNT or not selection.votes.size:
             return []
         factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
-        search = GroupSearch(*self._fit_model(sample, len(self.rows)), selection, self.image_count)
+        model, votes = self._fit_model(sample, len(self.rows))
+        search = GroupSearch(model, votes, shorten_selection(model, selection), self.image_count)
         groups, remaining_count = [], self.max_limited_count
         for evidence_count, strength, min_size in (t for t in TESTS if t[-1] <= self.fault_budget):
             for rows, count in search.find_groups(evidence_count, factor * strength, min_size):
@@ -107,7 +112,8 @@ class FindingScan:
         votes, levels = self.vote_format.read_sample(sample[self.rows[panel]])
         if levels is not None:
             votes = apply_tables(_build_tables(levels, self.sites[panel]), votes)
-        images = generator.permutation(votes.shape[1])[: MAX_SAMPLE_VOTE_COUNT // len(panel)]
+        image_count = min(self.sample_image_count, MAX_SAMPLE_VOTE_COUNT // len(panel))
+        images = generator.permutation(votes.shape[1])[:image_count]
         votes = votes.take(images, axis=1)
         group_size = ceil(self.fault_budget * len(panel) / len(self.rows))
         return fit_model(votes, panel, group_size, generator), votes
@@ -128,7 +134,15 @@ def plan_scans(
         seeds = draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4)
         budget = inputs.fault_budgets[index]
         scans[index] = FindingScan(
-            rows, site_indices, sites, budget, max_count, image_count, vote_format, seeds
+            rows,
+            site_indices,
+            sites,
+            budget,
+            max_count,
+            image_count,
+            inputs.settings.sample_image_count,
+            vote_format,
+            seeds,
         )
     return scans
 

@@ -1,6 +1,7 @@
 """Searches the selected images for a group of sites that moves together on some of them."""
 
 from collections.abc import Iterator
+from functools import cached_property
 from statistics import NormalDist
 
 import numpy as np
@@ -41,13 +42,13 @@ class GroupSearch:
     """Alternates between the images that lie farthest out along a group and their deviating sites.
 
     A group's *distance* is what `evidence_count` images reach along it, in standard deviations
-    of ordinary images. An honest family's is small, since it moves together everywhere. Its
+    of ordinary images. An honest group's is small, since it moves together everywhere. Its
     *separation* is its deviation on those images, in standard deviations of the other sites. On
     unusual images it is small, since the honest sites' errors form a continuum.
 
     Its *contrast* is like its distance, but without whitening, and relative to the median image.
     Decoy images hide a distance by passing as ordinary ones; they leave the contrast. Whitening
-    can also inflate the distance of an honest family, whose contrast is small.
+    can also inflate the distance of an honest correlated group, whose contrast is small.
     """
 
     def __init__(
@@ -64,7 +65,9 @@ class GroupSearch:
         patterns, whitened = model.whiten_votes(votes)
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
-        self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
+        patterns *= UNWHITENED_SHARE
+        patterns += whitened
+        self._deviations = np.ascontiguousarray(patterns.T)
         del patterns, whitened  # The imputed copy would raise the peak memory.
         self._imputed_deviations = _impute_abstentions(
             self._deviations, votes.T != NAN_CODE, model.group_size
@@ -82,7 +85,8 @@ class GroupSearch:
         chance_distance = DISTANCE_MARGIN - NormalDist().inv_cdf(tail_probability)
         for _ in range(MAX_GROUP_COUNT):
             directions = self._refine_directions(evidence_count, chance_distance)
-            distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
+            projected = self._project_images(directions)
+            distances, separations, loadings = self._evaluate_directions(*projected, evidence_count)
             is_member = self._mark_final_members(loadings)
             contrasts = self._compute_contrasts(is_member, evidence_count)
             distances = np.maximum(distances, contrasts * (separations > MIN_DECOY_SEPARATION))
@@ -96,6 +100,7 @@ class GroupSearch:
             is_explained = sizes > bounds[0]
             self._whitened[:, is_explained] = 0
             self._scores = self._scores * ~is_explained
+            del self._seed_projections
             members = np.argsort(-loadings[best])[: is_member[best].sum()]
             # A second search for one group has only its weaker images, and adds honest sites.
             is_new = 2 * self._is_found[members].sum() < len(members)
@@ -112,36 +117,55 @@ class GroupSearch:
         is_reliable = is_sampled.sum() >= MIN_EXTRAPOLATED_COUNT
         return estimate if is_reliable and estimate > 2 * count else count
 
-    def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
-        """Start from the sample's groups and the highest-scoring images; return the best groups."""
+    @cached_property
+    def _seed_projections(self) -> tuple[Floats, Floats]:
+        """Every test starts from the sample's groups and the highest-scoring images."""
         seed_images = np.unique(np.argsort(-self._scores, axis=1)[:, :SEED_IMAGES_PER_CRITERION])
-        seeds = normalize_columns(self._whitened[:, seed_images])
-        directions = np.hstack([self._model.directions, seeds])
-        for candidate_count in CANDIDATE_COUNTS:
-            distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
+        seeds = normalize_columns(self._whitened.take(seed_images, axis=1))
+        return self._project_images(np.hstack([self._model.directions, seeds]))
+
+    def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
+        """Return the directions of the best groups."""
+
+        def select_directions(projected: tuple[Floats, Floats], count: int) -> Floats:
+            distances, separations, loadings = self._evaluate_directions(*projected, evidence_count)
             distances = distances.clip(max=chance_distance + MAX_RANKED_EXCESS_DISTANCE)
-            best = np.argsort(-distances * separations)[:candidate_count]
-            is_member = self._mark_members(loadings[best])
-            directions = self._model.whitening.compute_directions(is_member.T)
+            is_member = self._mark_members(loadings[np.argsort(-distances * separations)[:count]])
+            return self._model.whitening.compute_directions(is_member.T)
+
+        directions = select_directions(self._seed_projections, CANDIDATE_COUNTS[0])
+        for count in CANDIDATE_COUNTS[1:]:
+            directions = select_directions(self._project_images(directions), count)
         return directions
 
-    def _evaluate_directions(self, directions: Floats, count: int) -> tuple[Floats, Floats, Floats]:
-        """Return the distances, the separations, and the loadings [direction, site]."""
-        group_size = self._model.group_size
-        projections = directions.T @ self._whitened
-        sizes = np.abs(projections)
-        ordered = np.sort(sizes, axis=1)
-        deviations = _estimate_deviations(directions.T @ self._ordinary)
-        distances = ordered[:, -count] / deviations.clip(min=MIN_ORDINARY_DEVIATION)
+    def _project_images(self, directions: Floats) -> tuple[Floats, Floats]:
+        """Return the projections [direction, selected image], and their ordinary deviations."""
+        return directions.T @ self._whitened, _estimate_deviations(directions.T @ self._ordinary)
 
-        weights = np.square(np.minimum(sizes, ordered[:, -count // 2, None]))
-        weights *= np.sign(projections) * (sizes >= ordered[:, -2 * count, None])
-        loadings = weights @ self._imputed_deviations
-        loadings -= np.median(loadings, axis=1, keepdims=True)
+    def _evaluate_directions(
+        self, projections: Floats, deviations: Floats, count: int
+    ) -> tuple[Floats, Floats, Floats]:
+        """Return the distances, the separations, and the loadings [direction, site]."""
+        group_size, sizes = self._model.group_size, np.abs(projections)
+        largest = _sort_largest(sizes, 2 * count)
+        distances = largest[:, -count] / deviations.clip(min=MIN_ORDINARY_DEVIATION)
+
+        loadings = np.empty((len(sizes), len(self._model.rows)), np.float32)
+        for index, is_evidence in enumerate(sizes >= largest[:, :1]):
+            [images] = is_evidence.nonzero()
+            weights = np.square(np.minimum(sizes[index, images], largest[index, -count // 2]))
+            weights *= np.sign(projections[index, images])
+            loadings[index] = weights @ self._imputed_deviations[images]
+        ordered, middle = np.sort(loadings, axis=1), loadings.shape[1] // 2
+        medians = ordered[:, [middle, -middle - 1]].mean(axis=1, keepdims=True)
+        loadings -= medians
+        ordered -= medians
         # The sign is arbitrary; orient each candidate so that its minority is positive.
-        loadings *= np.sign((loadings * loadings * loadings).sum(axis=1, keepdims=True))
-        loadings /= np.sort(loadings, axis=1)[:, :-group_size].std(axis=1, keepdims=True) + EPSILON
-        return distances, self._compute_cores(loadings), loadings
+        signs = np.sign(np.einsum("ij,ij->i", loadings * loadings, loadings))
+        ordered[signs < 0] = -ordered[signs < 0, ::-1]
+        scales = signs / (ordered[:, :-group_size].std(axis=1) + EPSILON)
+        loadings *= scales[:, None]
+        return distances, self._compute_cores(ordered) * np.abs(scales), loadings
 
     def _compute_contrasts(self, is_member: Mask, evidence_count: int) -> Floats:
         """Return the contrast of each group of `is_member` [group, site]."""
@@ -155,14 +179,14 @@ class GroupSearch:
         floors = MIN_ORDINARY_DEVIATION * np.sqrt(members.sum(axis=1).clip(min=1))
         return np.asarray(extremes / np.maximum(deviations, floors))
 
-    def _compute_cores(self, loadings: Floats) -> Floats:
-        """Return the mean of each row's largest loadings, for half of the largest group."""
+    def _compute_cores(self, ordered: Floats) -> Floats:
+        """Return the mean of the last of each row's ascending loadings, for half of a group."""
         count = self._model.group_size // 2
-        return np.asarray(np.sort(loadings, axis=1)[:, -count:].mean(axis=1))
+        return np.asarray(ordered[:, -count:].mean(axis=1))
 
     def _mark_members(self, loadings: Floats) -> Mask:
-        largest_others = np.sort(loadings, axis=1)[:, -self._model.group_size - 1]
-        thresholds = np.maximum(self._compute_cores(loadings) / 3, largest_others)
+        largest = _sort_largest(loadings, self._model.group_size + 1)
+        thresholds = np.maximum(self._compute_cores(largest) / 3, largest[:, 0])
         return np.asarray(loadings > thresholds.clip(min=0)[:, None])
 
     def _mark_final_members(self, loadings: Floats) -> Mask:
@@ -201,9 +225,15 @@ def _impute_batch(deviations: Floats, has_voted: Mask, group_size: int) -> Float
     return np.where(is_unchanged, deviations, np.nan_to_num(midpoints))
 
 
+def _sort_largest(values: Floats, count: int) -> Floats:
+    """Return the `count` largest values of each row, in ascending order."""
+    return np.sort(np.partition(values, -count, axis=1)[:, -count:], axis=1)
+
+
 def _estimate_deviations(values: Floats) -> Floats:
     """Return each row's standard deviation, from its ORDINARY_QUANTILE."""
-    sizes = np.sort(np.abs(values), axis=1)[:, int(ORDINARY_QUANTILE * values.shape[1])]
+    rank = int(ORDINARY_QUANTILE * values.shape[1])
+    sizes = np.partition(np.abs(values), rank, axis=1)[:, rank]
     return np.asarray(sizes / NormalDist().inv_cdf((1 + ORDINARY_QUANTILE) / 2))
 
 

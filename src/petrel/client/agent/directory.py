@@ -2,10 +2,11 @@
 
     state.json          the lineage and the round in progress
     checkpoints/<N>/    what the learner saved
-    best/               a copy of the checkpoint with the highest score
+    best/               a copy of the best checkpoint, with provenance.json
     report.json         each checkpoint's score and versions, and the gain
     health.json         what the agent is doing, and what needs attention
     .owned/<N>          an empty file that marks checkpoints/<N> as the agent's
+    .teachers/          the signed documents for provenance.json
 
 Invariant: replacing `state.json` commits a change. A checkpoint is synced before the state names
 it, and all else is derived from the state, so a kill at any point loses only unfinished work.
@@ -14,7 +15,6 @@ Only a rollback deletes checkpoints first, because a full disk may prevent its c
 
 import filecmp
 import os
-import shutil
 import stat
 import sys
 from collections.abc import Callable, Iterator
@@ -26,19 +26,28 @@ import msgspec
 from msgspec import Struct
 
 from petrel.client.agent.lineage import Lineage
+from petrel.client.agent.provenance import (
+    FILE_NAMES,
+    NUMBER_FILE_NAME,
+    Provenance,
+    TeacherRecord,
+    compute_file_digests,
+    find_provenance_path,
+    list_model_files,
+)
+from petrel.client.agent.teacher_records import TeacherRecords
 from petrel.client.agent.trees import delete_tree, make_writable, sync_tree
 from petrel.client.errors import StateError
 from petrel.client.state import delete_old_temporary_files
 from petrel.files.atomic_writes import replace_atomically
-from petrel.files.directories import create_directory, open_descriptor, sync_directory
+from petrel.files.directories import copy_tree, create_directory, open_descriptor, sync_directory
 from petrel.files.locks import LockTimeoutError, lock_file
+from petrel.protocol.tasks import DEFAULT_TASK
 
 FORMAT_VERSION = 1
 LOCK_TIMEOUT_SECONDS = 10
 """A killed agent holds its lock until the kernel has freed its memory."""
 GROUP_READABLE_MODE = 0o750
-NUMBER_FILE_NAME = ".petrel-checkpoint"
-"""It has the number twice, so that damage gives no other number. Before 0.4.0, it had it once."""
 
 
 class AgentState(Struct, frozen=True):
@@ -46,6 +55,7 @@ class AgentState(Struct, frozen=True):
 
     format_version: int = FORMAT_VERSION
     cluster_id: str | None = None
+    task: str = DEFAULT_TASK
     site: str | None = None
     lineage: Lineage = Lineage()
     round: int | None = None
@@ -54,7 +64,7 @@ class AgentState(Struct, frozen=True):
 
 
 class Health(Struct, frozen=True):
-    """`last_round` is the last one that the site both voted in and learnt from."""
+    """`last_round` is the last one that the site voted in and learnt from, as its mode allows."""
 
     is_healthy: bool
     activity: str
@@ -78,6 +88,7 @@ class AgentDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         self.best_path = self.path / "best"
+        self.teacher_records = TeacherRecords(self.path / ".teachers")
         self._checkpoints_path = self.path / "checkpoints"
         self._markers_path = self.path / ".owned"
         self._copy_path = self.path / ".best-new"
@@ -171,7 +182,7 @@ class AgentDirectory:
             path.mkdir()
             save(path)
             sync_tree(path)
-        except Exception:
+        except BaseException:
             self._delete_checkpoint(number)
             raise
 
@@ -186,6 +197,8 @@ class AgentDirectory:
         """Replace the checkpoint with its copy in `best`."""
         with self._copy_tree(self.best_path) as copy_path:
             (copy_path / NUMBER_FILE_NAME).unlink()
+            if provenance_path := find_provenance_path(copy_path):
+                provenance_path.unlink()
             sync_tree(copy_path)
             self._delete_atomically(self.get_checkpoint_path(number))
             copy_path.rename(self.get_checkpoint_path(number))
@@ -220,7 +233,7 @@ class AgentDirectory:
         delete_tree(self._copy_path)
         delete_old_temporary_files(self.path)
         try:
-            self._update_best(lineage.best.number)
+            self._update_best(lineage)
         finally:
             self._write_json("report.json", self.build_report(lineage))
 
@@ -244,25 +257,51 @@ class AgentDirectory:
             ],
         }
 
-    def _update_best(self, number: int) -> None:
-        if (previous_number := self._read_best_number()) == number:
+    def _update_best(self, lineage: Lineage) -> None:
+        if (previous_number := self._read_best_number()) == lineage.best.number:
+            if find_provenance_path(self.best_path) is None:
+                self._write_provenance(self.best_path, lineage)
             return
         if previous_number is None and os.path.lexists(self.best_path):
             raise StateError(
                 f"{self.best_path} lacks {NUMBER_FILE_NAME}, so it is not the agent's; move it"
             )
-        self.replace_best(number)
+        self.replace_best(lineage)
 
-    def replace_best(self, number: int) -> None:
+    def replace_best(self, lineage: Lineage) -> None:
         """`best` is whole or, between two renames, absent."""
+        number = lineage.best.number
         delete_tree(self._deleted_path)
         with self._copy_tree(self.get_checkpoint_path(number)) as copy_path:
             (copy_path / NUMBER_FILE_NAME).write_text(f"{number} {number}")
+            self._write_provenance(copy_path, lineage)
             sync_tree(copy_path)
             if self._read_best_number() is not None:
                 self.best_path.rename(self._deleted_path)
             copy_path.rename(self.best_path)
         delete_tree(self._deleted_path)
+
+    def delete_provenance(self) -> None:
+        """The next `update_derived_files` writes it again."""
+        if self._read_best_number() is not None and (path := find_provenance_path(self.best_path)):
+            path.unlink()
+
+    def _write_provenance(self, directory: Path, lineage: Lineage) -> None:
+        """`directory` is a copy of the best checkpoint."""
+        best, records = lineage.best, self.teacher_records
+        versions = lineage.versions[: best.version_count]
+        provenance = Provenance(
+            petrel_provenance_version=1,
+            checkpoint=best.number,
+            score=best.score,
+            model=best.model_description,
+            files=compute_file_digests(directory),
+            origin=records.read_origin(),
+            teachers=[records.find_teacher(each) or TeacherRecord(each) for each in versions],
+        )
+        paths = (directory / name for name in FILE_NAMES if not os.path.lexists(directory / name))
+        if path := find_provenance_path(directory) or next(paths, None):
+            self._write_json(path, provenance)
 
     def _read_best_number(self) -> int | None:
         try:
@@ -291,7 +330,7 @@ class AgentDirectory:
         """Yield a writable copy, which is deleted unless the block renames it."""
         delete_tree(self._copy_path)
         try:
-            shutil.copytree(source, self._copy_path)
+            copy_tree(source, self._copy_path)
             make_writable(self._copy_path)
             yield self._copy_path
         finally:
@@ -325,15 +364,14 @@ class AgentDirectory:
             path.rename(deleted_path)
         delete_tree(deleted_path)
 
-    def _write_json(self, name: str, document: object, should_sync: bool = True) -> None:
+    def _write_json(self, name: str | Path, document: object, should_sync: bool = True) -> None:
         with replace_atomically(self.path / name, should_sync=should_sync) as file:
             file.write(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
 
 
 def _contains_files(directory: Path, source: Path) -> bool:
     """Whether `directory` has an equal copy of each of the model's files in `source`."""
-    paths = (path for path in source.rglob("*") if path.name != NUMBER_FILE_NAME)
-    names = [str(path.relative_to(source)) for path in paths if path.is_file()]
+    names = list_model_files(source)
     filecmp.clear_cache()
     return filecmp.cmpfiles(source, directory, names, shallow=False)[0] == names
 

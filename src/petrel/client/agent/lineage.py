@@ -5,7 +5,9 @@ none of them and the last on all.
 """
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -14,6 +16,8 @@ from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retr
 MIN_CHECKPOINT_COUNT = 3
 """The initial checkpoint, the best and the latest."""
 DEFAULT_CHECKPOINT_COUNT = 8
+MAX_STANDARD_ERRORS = 1.645
+"""A one-sided test at 5%; see journal/checkpoint-selection.md."""
 
 
 class Checkpoint(Struct, frozen=True):
@@ -28,6 +32,16 @@ class Checkpoint(Struct, frozen=True):
     manifest: Manifest | None = None
     is_usable: bool = True
     """False after a lasting failure to load or evaluate it. `score` may then be outdated."""
+    resampled_scores: list[float] = []
+    model_description: dict[str, Any] | None = None
+
+    def is_significantly_worse(self, other: "Checkpoint") -> bool:
+        """Without paired resamples, any lower score counts as significant."""
+        standard_error = 0.0
+        if len(self.resampled_scores) == len(other.resampled_scores) > 1:
+            differences = np.subtract(other.resampled_scores, self.resampled_scores)
+            standard_error = float(differences.std(ddof=1))
+        return other.score - self.score > MAX_STANDARD_ERRORS * standard_error
 
 
 class Lineage(Struct, frozen=True):
@@ -45,16 +59,30 @@ class Lineage(Struct, frozen=True):
 
     @property
     def best(self) -> Checkpoint:
-        """Of the usable checkpoints with equal scores, the earliest."""
-        return max(self.checkpoints, key=lambda each: (each.is_usable, each.score))
+        """The latest usable checkpoint that is not significantly worse than the highest."""
+        usable = [each for each in self.checkpoints if each.is_usable] or self.checkpoints
+        highest = max(usable, key=lambda each: each.score)
+        return next(each for each in reversed(usable) if not each.is_significantly_worse(highest))
 
 
 def add_checkpoint(
-    lineage: Lineage, manifest: Manifest | None, score: float, max_count: int
+    lineage: Lineage,
+    manifest: Manifest | None,
+    score: float,
+    max_count: int,
+    resampled_scores: Sequence[float] = (),
+    model_description: dict[str, Any] | None = None,
 ) -> Lineage:
     """Append a checkpoint trained on `manifest`, or the initial one, and keep `max_count`."""
     versions = lineage.versions if manifest is None else [*lineage.versions, manifest.version]
-    checkpoint = Checkpoint(lineage.next_number, len(versions), score, manifest)
+    checkpoint = Checkpoint(
+        lineage.next_number,
+        len(versions),
+        score,
+        manifest,
+        resampled_scores=list(resampled_scores),
+        model_description=model_description,
+    )
     lineage = replace(
         lineage,
         checkpoints=[*lineage.checkpoints, checkpoint],
@@ -70,7 +98,7 @@ def _select_dispensable(lineage: Lineage) -> Checkpoint | None:
     """Return the checkpoint that leaves the smallest gap for its age.
 
     The gaps then grow with age, so what a rollback loses is in proportion to what is retracted.
-    The checkpoint with the highest score stays even while it is unusable, since that may end.
+    The checkpoint with the highest score stays for comparisons, even while it is unusable.
     Any other unusable one goes last, since it may be the best on the current validation data.
     """
     chain = lineage.checkpoints
@@ -79,7 +107,7 @@ def _select_dispensable(lineage: Lineage) -> Checkpoint | None:
         gap = chain[index + 1].version_count - chain[index - 1].version_count
         return gap / (len(lineage.versions) - chain[index].version_count)
 
-    protected = lineage.best, max(chain, key=lambda each: each.score)
+    protected = lineage.best, max(reversed(chain), key=lambda each: each.score)
     indices = [index for index in range(1, len(chain) - 1) if chain[index] not in protected]
     indices = [index for index in indices if chain[index].is_usable] or indices
     return chain[min(indices, key=compute_relative_gap)] if indices else None

@@ -20,7 +20,15 @@ from petrel.client.agent.lineage import (
     filter_checkpoints,
 )
 from petrel.client.agent.model import CheckpointedModel
-from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
+from petrel.client.agent.set_selection import ProxySetSelector
+from petrel.client.agent.steps import (
+    AgentMode,
+    Step,
+    compute_retry_seconds,
+    select_download_round,
+    select_step,
+)
+from petrel.client.agent.teacher_records import build_origin, load_teacher_record
 from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import (
     ArrayOrderError,
@@ -31,13 +39,14 @@ from petrel.client.errors import (
     StateError,
     TeacherTimeoutError,
 )
-from petrel.client.history import HistoryChecker
+from petrel.client.images.directory import ProxyImages
 from petrel.client.predictions import Predictions
-from petrel.client.proxy_set import fetch_proxy_set_info
+from petrel.client.proxy_set import ProxySet
 from petrel.client.site import Client
 from petrel.client.site_report import list_lasting_problems
-from petrel.client.teacher import Teacher
-from petrel.client.teacher_reader import fetch_latest_manifest
+from petrel.client.teachers.history import HistoryChecker
+from petrel.client.teachers.reader import fetch_latest_manifest
+from petrel.client.teachers.teacher import Teacher
 from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo
@@ -46,11 +55,6 @@ MAX_WAIT_SECONDS = 60.0
 """No wait lasts longer before the agent looks for retractions and updates its health."""
 MIN_WAIT_SECONDS = 0.2
 MAX_LEARNER_ATTEMPT_COUNT = 4
-NEW_PROXY_SET_WARNING = (
-    "The cluster has a new proxy set; the agent continues on the accepted one. Fetch the images of "
-    "`petrel proxy-set export --newest` (see `petrel proxy-set describe`), let the learner handle "
-    "any added finding, and then run `petrel proxy-set accept`."
-)
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +68,7 @@ class _HistoryChangedError(Exception):
 
 
 class Agent:
-    """The caller must hold the directory's lock."""
+    """The caller must hold the directory's lock. `proxy_images` are those that `learner` reads."""
 
     def __init__(
         self,
@@ -72,6 +76,8 @@ class Agent:
         learner: Learner,
         directory: AgentDirectory,
         max_checkpoint_count: int = DEFAULT_CHECKPOINT_COUNT,
+        mode: AgentMode = AgentMode.TRAIN,
+        proxy_images: ProxyImages | None = None,
     ) -> None:
         self.state = directory.read_state()
         self.skipped_teacher_count = 0
@@ -84,6 +90,10 @@ class Agent:
         self._history = HistoryChecker(client.transport, client.state)
         self._directory = directory
         self._model = CheckpointedModel(learner, directory, max_checkpoint_count)
+        self._mode = mode
+        self._proxy_images = proxy_images
+        self._set_selector = ProxySetSelector(client, proxy_images)
+        self._last_version = 0
         self._is_prepared = False
         self._predictions: Predictions | None = None
         self._finished_round_count = 0
@@ -117,7 +127,7 @@ class Agent:
             with suppress(PetrelError):
                 self._check_history()
             if self._is_prepared:
-                self._commit_state(lineage=self._model.verify_best(self.state.lineage))
+                self._verify_best()
                 self._repair_best()
         finally:
             self._write_health("stopped")
@@ -129,8 +139,18 @@ class Agent:
             self._store_state()
         latest = self._check_history()
         self._drop_missing_checkpoints()
-        self._commit_state(lineage=self._model.verify_best(self.state.lineage))
+        self._verify_best()
         current = self._client.get_current_round()
+        if self._mode is AgentMode.DOWNLOAD_ONLY:
+            used_versions = [*self.state.lineage.versions, self._last_version]
+            self._warnings = []
+            self._select_proxy_set()
+            self._write_health(Step.WAIT_FOR_TEACHER.value)
+            self._wait_for_teacher(select_download_round(latest, current, used_versions), latest)
+        else:
+            self._run_voting_step(latest, current)
+
+    def _run_voting_step(self, latest: Manifest | None, current: RoundInfo) -> None:
         number = self.state.round or current.round
         receipt = self._find_receipt(number, current)
         step = select_step(number, receipt, current, self._predictions is not None)
@@ -153,13 +173,16 @@ class Agent:
             case Step.WAIT_FOR_TEACHER:
                 self._commit_state(round=number)
                 self._predictions = None
-                with suppress(TeacherTimeoutError, RoundAbandonedError, _HistoryChangedError):
-                    check = partial(_require_same_manifest, latest)
-                    teacher = self._client.wait_for_teacher(number, MAX_WAIT_SECONDS, on_poll=check)
-                    self._use_teacher(teacher)
+                self._wait_for_teacher(number, latest)
             case Step.LEAVE_ROUND:
                 logger.warning("Round %d %s.", number, "was abandoned" if receipt else "was missed")
                 self._commit_state(round=None)
+
+    def _wait_for_teacher(self, round_number: int, latest: Manifest | None) -> None:
+        with suppress(TeacherTimeoutError, RoundAbandonedError, _HistoryChangedError):
+            check = partial(_require_same_manifest, latest)
+            teacher = self._client.wait_for_teacher(round_number, MAX_WAIT_SECONDS, on_poll=check)
+            self._use_teacher(teacher.confirm_order())
 
     def _find_receipt(self, round_number: int, current: RoundInfo) -> Receipt | None:
         """Return None too if a restore has lost the receipts of that finished round."""
@@ -173,6 +196,11 @@ class Agent:
     def _prepare_state(self) -> None:
         self._write_health("starting")
         site = self._client.get_site()
+        if self.state.site and self.state.task != self._client.task:
+            raise AgentError(
+                f"the agent's directory belongs to the task {self.state.task}; choose another "
+                "with --agent-directory"
+            )
         if (self.state.cluster_id, self.state.site) not in [
             (None, None),
             (site.cluster_id, site.site),
@@ -181,23 +209,58 @@ class Agent:
                 f"{self._directory.path} belongs to the site {self.state.site!r} of the cluster "
                 f"{self.state.cluster_id}; choose another with --agent-directory"
             )
+        if site.is_download_only:
+            if self._mode is AgentMode.PREDICT_ONLY:
+                raise AgentError(f"the site {site.site!r} is download-only, so it cannot vote")
+            self._mode = AgentMode.DOWNLOAD_ONLY
         if self.state.lineage.checkpoints:
             # A poisoned model must leave `best` even if the learner fails from here on.
             self._check_history()
             self._drop_missing_checkpoints()
+            self._add_missing_teachers()
             self._store_state()
-            self._repair_best()  # It needs the scores from before the new evaluation.
-            self._commit_state(lineage=self._model.verify_best(self.state.lineage))
-        lineage = self._model.prepare_lineage(self.state.lineage)
-        self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
+        self._refresh_images()
+        self._repair_best()  # It needs the scores from before the new evaluation.
+        self._verify_best()
+        lineage = self.state.lineage
+        if self._mode is not AgentMode.PREDICT_ONLY:
+            lineage = self._model.prepare_lineage(lineage)
+        self._commit_state(
+            cluster_id=site.cluster_id, task=self._client.task, site=site.site, lineage=lineage
+        )
         self._is_prepared = True
+
+    def _add_missing_teachers(self) -> None:
+        origin = build_origin(self._client, self.state.site, self.state.cluster_id)
+        records, versions = self._directory.teacher_records, self.state.lineage.versions
+        try:
+            if missing := [each for each in versions if records.find_teacher(each) is None]:
+                self._directory.delete_provenance()
+                records.fetch_teachers(self._client, missing, origin)
+        except (OSError, PetrelError) as error:
+            logger.warning("provenance.json lacks manifests until the next start: %s", error)
+
+    def _refresh_images(self) -> None:
+        if self._proxy_images is not None:
+            self._proxy_images.refresh_index(self._client)
+
+    @property
+    def _uses_checkpoints(self) -> bool:
+        """A predict-only agent applies retractions to earlier checkpoints, but loads none."""
+        return self._mode is not AgentMode.PREDICT_ONLY and bool(self.state.lineage.checkpoints)
+
+    def _verify_best(self) -> None:
+        if self._uses_checkpoints:
+            self._commit_state(lineage=self._model.verify_best(self.state.lineage))
 
     def _repair_best(self) -> None:
         """It reads the whole model twice, so it runs once per round, and not at each step."""
+        if not self._uses_checkpoints:
+            return
         best, self.repair_error = self.state.lineage.best, None
         try:
             if self._directory.has_incomplete_copy(best.number):
-                self._model.repair_copies(best)
+                self._model.repair_copies(self.state.lineage)
         except (OSError, StateError) as error:
             self.repair_error = f"cannot repair {self._directory.best_path}: {error}"
             logger.error("%s", self.repair_error)
@@ -205,6 +268,8 @@ class Agent:
     def _drop_missing_checkpoints(self) -> None:
         """A rollback that was not committed has deleted them, or a person has."""
         recover, lineage = self._directory.recover_checkpoint, self.state.lineage
+        if not lineage.checkpoints:
+            return
         if not recover(initial_number := lineage.checkpoints[0].number):
             raise AgentError(
                 f"the initial checkpoint {self._directory.get_checkpoint_path(initial_number)} is "
@@ -255,32 +320,52 @@ class Agent:
 
     def _predict_scores(self) -> None:
         self._repair_best()
-        proxy_set = self._client.get_proxy_set()
+        self._refresh_images()
         self._warnings = list_lasting_problems(self._client.transport)
-        if fetch_proxy_set_info(self._client.transport).id != proxy_set.id:
-            logger.warning("%s", NEW_PROXY_SET_WARNING)
-            self._warnings.append(NEW_PROXY_SET_WARNING)
-        self._predictions = self._model.predict_scores(self.state.lineage, proxy_set)
+        proxy_set = self._select_proxy_set()
+        checkpoint = self.state.lineage.latest if self._uses_checkpoints else None
+        self._predictions = self._model.predict_scores(checkpoint, proxy_set)
+
+    def _select_proxy_set(self) -> ProxySet:
+        proxy_set, warning = self._set_selector.select_proxy_set()
+        if warning:
+            logger.warning("%s", warning)
+            self._warnings.append(warning)
+        return proxy_set
 
     def _use_teacher(self, teacher: Teacher) -> None:
         self._roll_back(teacher.manifest)
-        self._write_health("distilling")
-        if teacher.version in self.state.lineage.versions or (teacher.codes == NAN_CODE).all():
+        if self._mode is AgentMode.PREDICT_ONLY:
+            self._commit_round(self.state.lineage, teacher)
+        elif teacher.version in self.state.lineage.versions or (teacher.codes == NAN_CODE).all():
             logger.warning("Teacher version %d has no new labels.", teacher.version)
             self._commit_state(round=None)
         elif not self._distill_teacher(teacher):
             logger.error("Skipping teacher version %d.", teacher.version)
             self.skipped_teacher_count += 1
             self._commit_state(round=None)
+        self._last_version = teacher.version
         self._finished_round_count += 1
+
+    def _commit_round(self, lineage: Lineage, teacher: Teacher) -> None:
+        self._commit_state(
+            lineage=lineage, round=None, last_round=teacher.round, last_round_at=datetime.now(UTC)
+        )
 
     def _distill_teacher(self, teacher: Teacher) -> bool:
         """Return False if every attempt failed. The site then still votes in the next round."""
+        self._write_health("distilling")
+        if self._mode is AgentMode.DOWNLOAD_ONLY:
+            self._repair_best()
+        self._refresh_images()
+        images = self._proxy_images.signed_index if self._proxy_images else None
+        record = replace(load_teacher_record(self._client, teacher.manifest), proxy_images=images)
+        origin = build_origin(self._client, self.state.site, self.state.cluster_id)
         for attempt_number in range(1, MAX_LEARNER_ATTEMPT_COUNT + 1):
             if attempt_number > 1:
                 time.sleep(compute_retry_seconds(attempt_number - 1))
             try:
-                lineage = self._model.distill_teacher(self.state.lineage, teacher)
+                lineage = self._model.distill_teacher(self.state.lineage, teacher, record, origin)
                 break
             except LearnerError as error:
                 self._distill_error = str(error)
@@ -288,9 +373,7 @@ class Agent:
         else:
             return False
         self._distill_error = None
-        self._commit_state(
-            lineage=lineage, round=None, last_round=teacher.round, last_round_at=datetime.now(UTC)
-        )
+        self._commit_round(lineage, teacher)
         logger.info(
             "Version %d gave checkpoint %d, with score %.4f. The best is %d, with a gain of %+.4f.",
             *(teacher.version, lineage.latest.number, lineage.latest.score, lineage.best.number),
@@ -307,7 +390,8 @@ class Agent:
         """Each step repeats a failed attempt."""
         try:
             self._directory.write_state(self.state)
-            self._directory.update_derived_files(self.state.lineage)
+            if self.state.lineage.checkpoints:
+                self._directory.update_derived_files(self.state.lineage)
             self.storage_error = None
         except (OSError, StateError) as error:
             self.storage_error = f"cannot update {self._directory.path}: {error}"

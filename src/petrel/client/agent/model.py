@@ -5,19 +5,22 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from petrel.client.agent.directory import AgentDirectory
-from petrel.client.agent.learner import Learner, LearnerError, translate_learner_errors
+from petrel.client.agent.learner import Evaluation, Learner, LearnerError, translate_learner_errors
 from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
+from petrel.client.agent.provenance import Origin, TeacherRecord
 from petrel.client.errors import PredictionError, StateError
 from petrel.client.predictions import Predictions, load_predictions
-from petrel.client.proxy_set import ProxySet
-from petrel.client.teacher import Teacher
+from petrel.client.proxy_set import ProxySet, ReturnedIdLists
+from petrel.client.teachers.teacher import Teacher
 from petrel.protocol.messages import Manifest
 
 SCORE_TOLERANCE = 1e-6
@@ -41,7 +44,7 @@ class CheckpointedModel:
         self._max_count = max_count
         self._loaded_number: int | None = None
         self._verified_best_number: int | None = None
-        self._image_id_lists: dict[str, list[str]] = {}
+        self._image_id_lists: ReturnedIdLists = {}
 
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
         """Save the initial model, or score every checkpoint on the current validation data.
@@ -56,7 +59,7 @@ class CheckpointedModel:
         has_changed = False
         for checkpoint in reversed(lineage.checkpoints):
             try:
-                score = self._score_checkpoint(checkpoint)
+                evaluation = self._evaluate_checkpoint(checkpoint)
             except LearnerError as error:
                 self._failure_counts[checkpoint.number] += 1
                 is_lasting = self._failure_counts[checkpoint.number] > 1
@@ -66,9 +69,11 @@ class CheckpointedModel:
                 errors.append(error)
                 checkpoints.insert(0, replace(checkpoint, is_usable=False))
                 continue
+            score = evaluation.score
             if math.isclose(score, checkpoint.score, rel_tol=SCORE_TOLERANCE):
                 score = checkpoint.score
             has_changed |= score != checkpoint.score
+            checkpoint = replace(checkpoint, resampled_scores=evaluation.resampled_scores)
             checkpoints.insert(0, replace(checkpoint, score=score, is_usable=True))
         if has_changed:
             logger.info("The checkpoints' scores have changed.")
@@ -101,11 +106,12 @@ class CheckpointedModel:
                 lineage = replace(lineage, checkpoints=checkpoints)
         return lineage
 
-    def repair_copies(self, checkpoint: Checkpoint) -> None:
-        """Replace the checkpoint or its differing copy in `best`, whichever is damaged.
+    def repair_copies(self, lineage: Lineage) -> None:
+        """Replace the best checkpoint or its differing copy in `best`, whichever is damaged.
 
         Damaged weights can still load, so their scores decide. Raises OSError or StateError.
         """
+        checkpoint = lineage.best
         path = self._directory.get_checkpoint_path(checkpoint.number)
         score, copy_score = map(self._score_directory, (path, self._directory.best_path))
         is_recorded = partial(math.isclose, checkpoint.score, rel_tol=SCORE_TOLERANCE)
@@ -114,7 +120,7 @@ class CheckpointedModel:
             self._directory.restore_checkpoint(checkpoint.number)
         elif math.isfinite(score) and score >= copy_score:
             logger.warning("best/ is damaged; copying it from %s.", path)
-            self._directory.replace_best(checkpoint.number)
+            self._directory.replace_best(lineage)
         elif math.isfinite(score):
             raise StateError(f"it differs from {path}, which scores lower; delete the damaged one")
 
@@ -123,9 +129,9 @@ class CheckpointedModel:
         self._loaded_number = None
         for _ in range(2):
             with suppress(LearnerError):
-                with translate_learner_errors(f"load({path})"):
+                with self._translate_errors(f"load({path})"):
                     self._learner.load(path)
-                return self._evaluate_learner()
+                return self._evaluate_learner().score
         return -math.inf
 
     def _find_load_error(self, checkpoint: Checkpoint) -> LearnerError | None:
@@ -135,23 +141,31 @@ class CheckpointedModel:
         except LearnerError as error:
             return error
 
-    def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
+    def predict_scores(self, checkpoint: Checkpoint | None, proxy_set: ProxySet) -> Predictions:
+        """Without `checkpoint`, use the model that the learner has constructed."""
         # `distill` may shuffle the teacher's `image_ids`, or those of an earlier `predict`.
         proxy_set = copy.copy(proxy_set)
         proxy_set.share_image_ids(self._image_id_lists)
-        with self._use_checkpoint(lineage.latest), translate_learner_errors("predict"):
+        model = self._use_checkpoint(checkpoint) if checkpoint else nullcontext()
+        with model, self._translate_errors("predict"):
             scores = self._learner.predict(proxy_set)
-        try:
-            predictions = load_predictions(scores, proxy_set)
-            predictions.require_unchanged_image_ids()
-            return predictions
-        except PredictionError as error:
-            raise LearnerError(f"predict returned invalid predictions: {error}") from None
+            try:
+                # The conversion of a lazy array runs the learner's code.
+                predictions = load_predictions(scores, proxy_set)
+                predictions.require_unchanged_image_ids()
+                return predictions
+            except PredictionError as error:
+                problem = str(error)
+        raise LearnerError(f"predict returned invalid predictions: {problem}")
 
-    def distill_teacher(self, lineage: Lineage, teacher: Teacher) -> Lineage:
+    def distill_teacher(
+        self, lineage: Lineage, teacher: Teacher, record: TeacherRecord, origin: Origin
+    ) -> Lineage:
         with self._use_checkpoint(lineage.latest):
-            with translate_learner_errors("distill"):
+            with self._translate_errors("distill"):
                 self._learner.distill(teacher)
+            with translate_learner_errors("saving the teacher's manifest"):
+                self._directory.teacher_records.write_teacher(record, origin)
             lineage = self._save_checkpoint(lineage, teacher.manifest)
         self._loaded_number = lineage.latest.number
         return lineage
@@ -167,10 +181,10 @@ class CheckpointedModel:
     def _load_checkpoint(self, checkpoint: Checkpoint) -> None:
         path = self._directory.get_checkpoint_path(checkpoint.number)
         remedy = DAMAGED_CHECKPOINT_REMEDY if checkpoint.version_count else ""
-        with translate_learner_errors(f"load({path})", remedy):
+        with self._translate_errors(f"load({path})", remedy):
             try:
                 self._learner.load(path)
-            except Exception:
+            except (Exception, SystemExit):
                 if checkpoint.number == self._verified_best_number:
                     self._verified_best_number = None
                 if not self._directory.has_different_copy(checkpoint.number):
@@ -178,21 +192,42 @@ class CheckpointedModel:
                 logger.warning("%s is damaged; loading its copy in best/.", path)
                 self._learner.load(self._directory.best_path)
 
-    def _score_checkpoint(self, checkpoint: Checkpoint) -> float:
+    def _evaluate_checkpoint(self, checkpoint: Checkpoint) -> Evaluation:
         with self._use_checkpoint(checkpoint):
             return self._evaluate_learner()
 
-    def _evaluate_learner(self) -> float:
-        with translate_learner_errors("evaluate"):
-            score = float(self._learner.evaluate())
-        if not math.isfinite(score):
-            raise LearnerError(f"evaluate returned {score}; expected a finite number")
-        return score
+    def _evaluate_learner(self) -> Evaluation:
+        with self._translate_errors("evaluate"):
+            result = self._learner.evaluate()
+            result = result if isinstance(result, Evaluation) else Evaluation(result)
+            scores = [float(score) for score in (result.score, *result.resampled_scores)]
+        for score in scores:
+            if not math.isfinite(score):
+                raise LearnerError(f"evaluate returned {score}; expected a finite number")
+        return Evaluation(scores[0], scores[1:])
+
+    def _describe_model(self) -> dict[str, Any] | None:
+        """A learner may use the name for another purpose, so only a JSON object counts."""
+        if describe_model := getattr(self._learner, "describe_model", None):
+            try:
+                with self._translate_errors("describe_model"):
+                    return msgspec.json.decode(msgspec.json.encode(describe_model()), type=dict)
+            except LearnerError as error:
+                logger.warning("provenance.json will not describe the model: %s", error)
+        return None
 
     def _save_checkpoint(self, lineage: Lineage, manifest: Manifest | None) -> Lineage:
-        score = self._evaluate_learner()
-        with translate_learner_errors("save"):
+        evaluation, description = self._evaluate_learner(), self._describe_model()
+        score, resampled_scores = evaluation.score, evaluation.resampled_scores
+        with self._translate_errors("save"):
             lineage = replace(lineage, next_number=self._directory.find_unused_number(lineage))
-            lineage = add_checkpoint(lineage, manifest, score, self._max_count)
+            lineage = add_checkpoint(
+                lineage, manifest, score, self._max_count, resampled_scores, description
+            )
             self._directory.write_checkpoint(lineage.latest.number, self._learner.save)
         return lineage
+
+    def _translate_errors(self, call: str, remedy: str = "") -> AbstractContextManager[None]:
+        learner_class = type(self._learner)
+        name = f"{learner_class.__module__}:{learner_class.__name__}"
+        return translate_learner_errors(f"{name}.{call}", remedy)

@@ -4,13 +4,22 @@ The cluster's receipts, not the agent's memory, say whether the site has voted. 
 therefore never uploads into a round twice, and never repeats an upload in a later one.
 """
 
+from collections.abc import Container
 from enum import Enum
 
-from petrel.protocol.messages import Receipt, RoundInfo
+from petrel.protocol.messages import Manifest, Receipt, RoundInfo
 
 MAX_RETRY_SECONDS = 60
 MAX_FORK_RETRY_SECONDS = 10
 """Until the agent sees the acknowledgement, `best` can hold a model of the lost history."""
+
+
+class AgentMode(Enum):
+    TRAIN = "train"
+    PREDICT_ONLY = "predict-only"
+    """The site votes with the model that its learner constructs, and never trains it."""
+    DOWNLOAD_ONLY = "download-only"
+    """The site trains on every teacher, and never votes."""
 
 
 class Step(Enum):
@@ -35,6 +44,13 @@ def select_step(
         return Step.PREDICT
     # An upload cannot be replaced. Waiting lets a retraction before the window still change it.
     return Step.UPLOAD if current.state == "open" else Step.WAIT_FOR_WINDOW
+
+
+def select_download_round(
+    latest: Manifest | None, current: RoundInfo, used_versions: Container[int]
+) -> int:
+    """Return the round whose teacher a site that never votes needs next."""
+    return current.round if latest is None or latest.version in used_versions else latest.round
 
 
 def compute_retry_seconds(failure_count: int, is_fork: bool = False) -> float:

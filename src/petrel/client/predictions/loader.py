@@ -9,12 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.errors import ArrayOrderError, PredictionError
-from petrel.client.paths import expand_home
+from petrel.client.paths import parse_path
 from petrel.client.predictions.files import PositionalColumns, read_file
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
-from petrel.protocol.codes import Codes, encode_by_finding
+from petrel.protocol.codes import ONE_BITS, Codes, encode_by_finding
+from petrel.protocol.errors import PetrelError
+from petrel.protocol.sparse_votes import (
+    describe_sparse_findings,
+    select_sparse_findings,
+)
 from petrel.protocol.votes import Probabilities, find_abstained_rows
 from petrel.tables.containers import (
     convert_with_masks,
@@ -57,11 +62,18 @@ class Predictions:
         is_abstained = find_abstained_rows(self.probabilities)
         return [self.proxy_set.findings[index] for index in np.flatnonzero(is_abstained)]
 
+    def list_sparse_findings(self) -> list[str]:
+        rows = self.probabilities.view(np.int16)
+        counts = [int(np.count_nonzero(row & 0x7FFF <= ONE_BITS)) for row in rows]
+        return select_sparse_findings(self.proxy_set.findings, counts, rows.shape[1])
+
     def list_warnings(self, approved_findings: Collection[str] | None = None) -> list[str]:
         """Describe what the upload leaves out, and what the cluster will ignore."""
         warnings = []
         if abstained := self.list_abstained_findings():
             warnings.append(f"No values for {', '.join(abstained)}: the site abstains on them.")
+        if warning := describe_sparse_findings(self.list_sparse_findings()):
+            warnings.append(warning)
         if self.missing_row_count:
             warnings.append(
                 f"No row for {self.missing_row_count} images: the site abstains on them."
@@ -87,7 +99,11 @@ def load_predictions(
     options = options or ReadOptions()
     is_path = isinstance(source, str | os.PathLike)
     try:
-        content = read_file(expand_home(source), proxy_set, options) if is_path else source
+        source = parse_path(source, "predictions") if is_path else source
+    except PetrelError as error:
+        raise PredictionError(str(error)) from error
+    try:
+        content = read_file(source, proxy_set, options) if is_path else source
         return _load_object(content, proxy_set, options)
     except (PredictionError, TableError) as error:
         raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error

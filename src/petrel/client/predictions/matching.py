@@ -13,7 +13,6 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from petrel.client.predictions.files import build_schema
-from petrel.client.predictions.image_index import AMBIGUOUS_ROW, ImageIndex
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
@@ -24,7 +23,14 @@ from petrel.tables.columns import (
     map_findings,
     select_columns,
 )
-from petrel.tables.id_columns import describe_two_id_columns, is_row_counter, sample_cells
+from petrel.tables.id_columns import (
+    METADATA_INDEX_PROBLEM,
+    describe_metadata_indices,
+    describe_two_id_columns,
+    is_row_counter,
+    sample_cells,
+)
+from petrel.tables.image_index import AMBIGUOUS_ROW, ImageIndex
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError
 from petrel.tables.source import SourceTable, convert_table
 
@@ -65,7 +71,7 @@ def match_table(
     parse_column: Callable[[SourceTable, int], NDArray[Any]],
 ) -> MatchedTable:
     _check_orientation(table, proxy_set)
-    image_index = ImageIndex(proxy_set)
+    image_index = ImageIndex(proxy_set.image_id_file)
     find_id_column = partial(_find_id_column, proxy_set, image_index)
     selection = select_columns(table, build_schema(proxy_set), options, find_id_column)
     finding_indices, other_columns = map_findings(selection, proxy_set.findings)
@@ -162,6 +168,7 @@ def _check_id_column(
         raise TableError(
             f"column {label!r} counts the rows, and rows are never matched by position; write each "
             f"image's ID in a column 'image_id', or confirm the IDs with --id-column {label!r}"
+            f"{describe_metadata_indices(table, id_column)}"
         )
 
 
@@ -170,7 +177,7 @@ def _check_row_numbers(table: SourceTable, id_column: int, image_count: int) -> 
     name, cells = table.names[id_column], table.get_text(id_column)
     is_index = not IMAGE_COLUMN_NAME.search(normalize_name(name))
     if name in table.metadata_index_names:
-        problem = "exists only as pandas metadata, which a sort in Arrow leaves unchanged"
+        problem = METADATA_INDEX_PROBLEM
     elif (
         is_index
         and pc.all(pc.match_substring_regex(cells, ROW_NUMBER)).as_py()
@@ -217,7 +224,7 @@ def _check_missing_rows(
 ) -> None:
     summary = (
         f"rows are missing for {is_missing.sum()} of {proxy_set.image_count} images, first for "
-        f"{proxy_set.ordered_image_ids[is_missing.argmax()]!r}"
+        f"{proxy_set.ordered_image_ids[int(is_missing.argmax())]!r}"
     )
     if table.may_be_truncated:
         raise TableError(

@@ -1,23 +1,26 @@
 """The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
 
+import asyncio
 import ssl
 from base64 import b64decode
+from collections.abc import Iterable
 from ipaddress import IPv4Address
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from petrel.etcd.checksums import is_damaged
-from petrel.etcd.client import EtcdCaller, EtcdError, encode_key
+from petrel.etcd.client import ABSENT_KEY, EtcdCaller, EtcdError, encode_key
 from petrel.etcd.conditions import send_transactions
 from petrel.etcd.node_table import NODE_LIST
+from petrel.etcd.supervisor.absence_rules import Admission
 from petrel.etcd.supervisor.peer_port import PeerPort
 from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.rpc.node_list import NodeList, NodeRegistry
 
-BARRIER_KEY = encode_key("/membership/barrier")
 RECORD_KEY = "/membership/replacement"
+ADMISSION_KEY = "/membership/admissions/{}"
 
 Record = TypeVar("Record")
 
@@ -50,7 +53,7 @@ class EtcdAdmin:
 
     async def has_leader(self) -> bool:
         """Return whether the member follows a leader, without any traffic between members."""
-        request = {"key": BARRIER_KEY, "serializable": True}
+        request = {"key": ABSENT_KEY, "serializable": True}
         try:
             await self._client.call("kv/range", request)
         except EtcdError:
@@ -60,9 +63,9 @@ class EtcdAdmin:
     async def commit_barrier(self) -> Barrier:
         """Commit and apply a new log entry.
 
-        Deleting an absent key stores nothing, and works even when etcd is over its quota.
+        Deleting an absent key stores nothing, and works even under etcd's NOSPACE alarm.
         """
-        header = (await self._client.call("kv/deleterange", {"key": BARRIER_KEY}))["header"]
+        header = (await self._client.call("kv/deleterange", {"key": ABSENT_KEY}))["header"]
         return Barrier(*(int(header[name]) for name in ("member_id", "raft_term", "cluster_id")))
 
     async def get_position(self) -> RaftPosition:
@@ -104,6 +107,23 @@ class EtcdAdmin:
             transaction.put(NODE_LIST, "", node_list)
         (outcome,) = await send_transactions(self._client, [transaction])
         return outcome.is_committed
+
+    async def read_admissions(self, node_indices: Iterable[int]) -> list[Admission]:
+        """Return each node's latest admission, which is in timeline 0 if it has needed none."""
+        reads = (self._read_key(ADMISSION_KEY.format(i), Admission(i, 0)) for i in node_indices)
+        return [admission for admission, _ in await asyncio.gather(*reads)]
+
+    async def commit_admission(self, admission: Admission) -> None:
+        """Idempotent. A delayed request cannot replace a later admission."""
+        key = ADMISSION_KEY.format(admission.node_index)
+        stored, revision = await self._read_key(key, Admission(admission.node_index, 0))
+        if stored >= admission:
+            return
+        value = msgspec.json.encode(admission)
+        transaction = Transaction(Snapshot(), {key: revision}, writes={key: value})
+        (outcome,) = await send_transactions(self._client, [transaction])
+        if not outcome.is_committed:
+            raise EtcdError(f"the record {key} has changed")
 
     async def remove_member(self, member_id: int) -> None:
         await self._client.call("cluster/member/remove", {"ID": str(member_id)})

@@ -7,12 +7,14 @@ import re
 import signal
 import sys
 from collections import deque
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
 
-from petrel.etcd import quota
+from petrel.etcd.supervisor.damage import is_damage_report
+from petrel.etcd.supervisor.election_timeout import HEARTBEAT_INTERVAL_MS
 from petrel.rpc.addresses import PeerCertificates, format_url, resolve_bind_host
 from petrel.rpc.node_list import NodeRegistry
 
@@ -22,14 +24,22 @@ TERMINATION_TIMEOUT_SECONDS = 1.0
 EXIT_CAUSE_PATTERN = re.compile(
     r'"error":"(.+?)"|^(?:panic|fatal error): (.+)|(invalid downgrade.+?)"'
 )
-# A member replays the earlier voters while it copies the log, and may have been the only one. With
-# etcd's longest election timeout, a slow link does not make it elect itself.
-COPYING_MEMBER_ARGUMENTS = ["--election-timeout=50000", "--initial-election-tick-advance=false"]
+# For a recovery that starts a voter without a log. journal/log-copy.md has the measurements.
+COPY_ARGUMENTS = {
+    # The log saturates a slow link. Each answered heartbeat can repeat an append of 1 MB, and a
+    # leader that hears nothing for its election timeout steps down.
+    "sender": ["--heartbeat-interval=1000", "--election-timeout=5000"],
+    # It replays the earlier voters, and may have been the only one. With etcd's longest election
+    # timeout, it does not elect itself. But it also refuses its vote that long after a step-down.
+    "receiver": ["--election-timeout=50000", "--initial-election-tick-advance=false"],
+}
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
+# prctl(PR_SET_TIMERSLACK, 1 ms) merges the wakeups of Go's runtime; see journal/idle-cost.md.
 LAUNCHER_SCRIPT = """
 import ctypes, os, sys
 ctypes.CDLL(None).prctl(1, 9)
+ctypes.CDLL(None).prctl(29, 1_000_000)
 if os.getppid() == int(sys.argv[1]):
     os.execv(sys.argv[2], sys.argv[2:])
 """
@@ -46,9 +56,14 @@ class EtcdOptions:
     registry: NodeRegistry
     bind_host: str
     certificates: PeerCertificates
+    get_round_trip_seconds: Callable[[], Mapping[int, float]] = dict
 
     def format_arguments(
-        self, data_directory: Path, peer_urls: list[str], is_new_cluster: bool
+        self,
+        data_directory: Path,
+        peer_urls: list[str],
+        is_new_cluster: bool,
+        election_timeout_ms: int,
     ) -> list[str]:
         """Return etcd's arguments.
 
@@ -71,13 +86,19 @@ class EtcdOptions:
             "initial-cluster-token": self.cluster_id,
             "initial-cluster-state": "new" if is_new_cluster else "existing",
             "pre-vote": "true",
+            # COPY_ARGUMENTS follow these two, and etcd uses an option's last value.
+            "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
+            "election-timeout": election_timeout_ms,
             # The strict check refuses to add a member while any other member is down.
             "strict-reconfig-check": "false",
             "snapshot-count": 10_000,
             "max-wals": 2,
-            # A nested transaction gets this less the size of its batch, and needs 128.
-            "max-txn-ops": 256,
-            "quota-backend-bytes": quota.BACKEND_QUOTA_BYTES,
+            # A nested transaction gets this less the size of its batch, and needs 256.
+            "max-txn-ops": 1024,
+            # For the largest closure. The gateway passes no response above 4 MiB.
+            "max-request-bytes": 3 * 2**20,
+            # No quota; etcd/database_size.py has the reason.
+            "quota-backend-bytes": -1,
             # The private authority identifies peers; their source address may be translated.
             "experimental-peer-skip-client-san-verification": "true",
             "logger": "zap",
@@ -139,9 +160,9 @@ class EtcdProcess:
                 return next(filter(None, match.groups()))
         return f"exit status {self._process.returncode}"
 
-    def get_output(self) -> str:
-        """Return the last lines that etcd wrote."""
-        return "\n".join(self._output_lines)
+    def has_reported_damage(self) -> bool:
+        output = "\n".join([*self._output_lines, self.get_exit_cause()])
+        return self.has_failed and is_damage_report(output)
 
     async def wait(self) -> None:
         await asyncio.shield(self._reader)

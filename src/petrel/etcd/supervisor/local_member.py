@@ -8,10 +8,12 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd.supervisor import branches, log_gaps, timelines, wal
-from petrel.etcd.supervisor.disk_stamp import DiskStamp
-from petrel.etcd.supervisor.etcd_process import COPYING_MEMBER_ARGUMENTS, EtcdOptions, EtcdProcess
+from petrel.etcd.supervisor.absence_rules import AbsenceRecord, Admission
+from petrel.etcd.supervisor.election_timeout import compute_election_timeout_ms
+from petrel.etcd.supervisor.etcd_process import COPY_ARGUMENTS, EtcdOptions, EtcdProcess
+from petrel.etcd.supervisor.generation_counter import GenerationCounter
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
-from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
+from petrel.etcd.supervisor.messages import ConfirmRecovery, CopyRole, RecoveryReport, StartMember
 from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
 from petrel.etcd.supervisor.states import MemberStatus
 from petrel.etcd.supervisor.timelines import History, LogEnd
@@ -26,12 +28,12 @@ class LocalMember:
         self,
         options: EtcdOptions,
         directory: MemberDirectory,
-        stamp: DiskStamp,
+        generation_counter: GenerationCounter,
         binary: Path,
         lock_descriptor: int,
     ) -> None:
         self.directory = directory
-        self.stamp = stamp
+        self.generation_counter = generation_counter
         self.process: EtcdProcess | None = None
         self.gate = StartGate()
         # Why the data is unusable. It is deleted only after the other members commit a barrier.
@@ -44,9 +46,14 @@ class LocalMember:
         self.divergence = directory.read_divergence()
         # The log is a branch, and the cluster has gone on without it. The node then restarts.
         self.has_branch = False
-        # The process started as a voter without a log. It only copies the log, and never serves.
-        self.is_copying = False
+        # The process only sends or receives a copy of the log, and never serves.
+        self.copy_role: CopyRole | None = None
         self.history = directory.read_history()
+        self.absences = directory.read_absences()
+        self.recovery_timeout_seconds = directory.read_recovery_timeout()
+        # The member has committed since the node started, and its log has lost nothing since.
+        self.is_witness = False
+        self.observed_commit_index = 0
         self.last_report_time = float("-inf")
         # The successive recoveries that named this member, and after which it did not keep running.
         self.failed_start_count = 0
@@ -78,7 +85,7 @@ class LocalMember:
     def has_outdated_log(self) -> bool:
         """Return whether the log is known to be from a copy of the data directory."""
         is_committed = self.has_usable_log() and not self.directory.can_bootstrap()
-        return self.stamp.is_outdated and is_committed
+        return self.generation_counter.is_outdated and is_committed
 
     def get_timeline(self) -> tuple[int, str]:
         """Return the number and the recovery ID of the newest known timeline."""
@@ -87,7 +94,7 @@ class LocalMember:
 
     def record_damage(self, cause: str) -> None:
         logger.warning("etcd data unusable", cause=cause)
-        self.corruption_reason = cause
+        self.corruption_reason, self.is_witness = cause, False
 
     def record_declaration(self, node_indices: set[int]) -> None:
         self.lost_nodes |= node_indices
@@ -125,6 +132,13 @@ class LocalMember:
                 await self._store_history(history)
             return not self.is_excluded
 
+    async def needs_admission(self) -> bool:
+        """Return whether the stopped member may be absent in the adopted history."""
+        async with self._lock:
+            tail = None if self.is_running else await self._read_usable_tail()
+        last_term = tail.state.last_term if tail else 0
+        return timelines.was_left_out(self._options.node_index, last_term, self.history)
+
     async def restart_after_barrier(self, generation: int, min_term: int, cluster_id: int) -> None:
         async with self._lock:
             if not self._is_barrier_valid(generation):
@@ -144,7 +158,7 @@ class LocalMember:
         async with self._lock:
             if not self._is_barrier_valid(generation):
                 return False
-            await asyncio.to_thread(self.directory.discard_member)
+            await self._discard_member()
             self.corruption_reason, self.needs_replacement = None, False
             return True
 
@@ -164,10 +178,33 @@ class LocalMember:
         async with self._lock:
             if process is self.process and not process.has_exited:
                 self.failed_start_count = self.uncommitted_start_count = 0
-                await asyncio.to_thread(self.stamp.mark_current)
+                await asyncio.to_thread(self.generation_counter.mark_current)
                 await asyncio.to_thread(self.directory.record_first_commit, member_id)
 
-    async def join_recovery(self, recovery_id: str) -> RecoveryReport:
+    async def record_absences(
+        self, process: EtcdProcess, node_list_version: int, admissions: list[Admission]
+    ) -> None:
+        """`process` must have committed as a voter; see `AbsenceRecord.record_commit`."""
+        async with self._lock:
+            if process is self.process and not process.has_exited:
+                record = self.absences.record_commit(self.history, node_list_version, admissions)
+                await self._store_absences(record)
+                self.is_witness = True
+
+    async def store_admission(self, admission: Admission) -> bool:
+        """Return False unless the member runs in that timeline, and so is in no recovery."""
+        async with self._lock:
+            if not self.is_running or self.get_timeline()[0] != admission.timeline_number:
+                return False
+            await self._store_absences(self.absences.add_admissions([admission]))
+            return True
+
+    async def store_recovery_timeout(self, timeout_seconds: float | None) -> None:
+        if timeout_seconds != self.recovery_timeout_seconds:
+            await asyncio.to_thread(self.directory.write_recovery_timeout, timeout_seconds)
+            self.recovery_timeout_seconds = timeout_seconds
+
+    async def join_recovery(self, recovery_id: str, dead_nodes: set[int]) -> RecoveryReport:
         async with self._lock:
             if self.is_running:
                 self.failed_start_count = 0
@@ -176,6 +213,8 @@ class LocalMember:
             self.gate = self.gate.join_recovery(recovery_id)
             tail = await self._read_usable_tail()
             self.last_report_time = time.monotonic()
+            if tail is None or tail.state.last_index < self.observed_commit_index:
+                self.is_witness = False
             missing_log = branches.BLANK_LOG if self.directory.may_start_blank() else None
             return RecoveryReport(
                 tail.state if tail else missing_log,
@@ -184,8 +223,10 @@ class LocalMember:
                 tail.commit_index if tail else 0,
                 tail.cluster_id if tail else 0,
                 self.has_outdated_log(),
-                self.stamp.witnessed_position,
+                self.generation_counter.reference_position,
                 self.failed_start_count + self.uncommitted_start_count,
+                self.absences,
+                dead_nodes if self.is_witness else set(),
             )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
@@ -197,6 +238,7 @@ class LocalMember:
             self.gate = gate
             self.recovery_count += 1
             self.refusal = None
+            await self._store_absences(self.absences.add_admissions(request.admissions))
             if not self.has_usable_log():
                 return True
             await self._compare_log(request.history, request.last_term)
@@ -219,9 +261,11 @@ class LocalMember:
             await self._store_history(request.history)
             if tail is not None:
                 tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))
-                await self._start_from_log(tail, request.term, request.cluster_id)
+                await self._start_from_log(
+                    tail, request.term, request.cluster_id, request.copy_role
+                )
                 return True
-            await asyncio.to_thread(self.directory.discard_member)
+            await self._discard_member()
             cluster_id, member_id = request.cluster_id, request.member_id
             if cluster_id is not None and member_id is not None:
                 # Without the voter's marker, a partial copy of the log counts in no recovery.
@@ -230,11 +274,15 @@ class LocalMember:
             else:
                 await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
             self.corruption_reason = None
-            await self._start_process(is_new_cluster=request.log is None, is_copying=is_blank)
+            await self._start_process(request.copy_role, is_new_cluster=request.log is None)
             return True
 
     async def _start_from_log(
-        self, tail: wal.LogTail, min_term: int, cluster_id: int | None
+        self,
+        tail: wal.LogTail,
+        min_term: int,
+        cluster_id: int | None,
+        copy_role: CopyRole | None = None,
     ) -> None:
         try:
             if cluster_id is not None:
@@ -245,7 +293,7 @@ class LocalMember:
         if tail.state.current_term < min_term:
             await asyncio.to_thread(wal.raise_term, tail, min_term)
         if await self._close_log_gap(tail):
-            await self._start_process()
+            await self._start_process(copy_role)
 
     async def _close_log_gap(self, tail: wal.LogTail) -> bool:
         """Take a snapshot if the log needs one. Return False if etcd has failed to."""
@@ -278,9 +326,13 @@ class LocalMember:
             await asyncio.to_thread(self.directory.mark_branch)
             self.has_branch = True
             return
-        log = LogEnd(tail.state.last_term, tail.state.last_index, tail.commit_index)
+        last_term, last_index, _ = tail.state
+        # etcd writes its commit index only with the next entry, so the counter's can be higher.
+        counter_term, counter_index = self.generation_counter.position
+        known_index = min(counter_index, last_index) if counter_term == last_term else 0
+        log = LogEnd(last_term, last_index, max(tail.commit_index, known_index), tail.last_write)
         may_be_branch = branches.has_unknown_origin(tail.state, self.history, node_list)
-        if may_be_branch or timelines.was_declared_lost(node_index, log, history):
+        if may_be_branch or timelines.was_left_out(node_index, last_term, history):
             self.needs_replacement = True
         if reason := timelines.find_divergence(
             node_index, log, self.history, history, cluster_term
@@ -293,6 +345,15 @@ class LocalMember:
         if history != await asyncio.to_thread(self.directory.read_history):
             await asyncio.to_thread(self.directory.write_history, history)
         self.history = history
+
+    async def _store_absences(self, record: AbsenceRecord) -> None:
+        if record != await asyncio.to_thread(self.directory.read_absences):
+            await asyncio.to_thread(self.directory.write_absences, record)
+        self.absences = record
+
+    async def _discard_member(self) -> None:
+        self.is_witness, self.observed_commit_index = False, 0
+        await asyncio.to_thread(self.directory.discard_member)
 
     async def _read_usable_tail(self) -> wal.LogTail | None:
         return await self._read_log_tail() if self.has_usable_log() else None
@@ -309,12 +370,14 @@ class LocalMember:
         self.read_error = None
         return tail
 
-    async def _start_process(self, is_new_cluster: bool = False, is_copying: bool = False) -> None:
+    async def _start_process(
+        self, copy_role: CopyRole | None = None, is_new_cluster: bool = False
+    ) -> None:
         assert not self.is_running
         if self._is_closed:
             return
-        self.is_copying = is_copying
-        extra_arguments = COPYING_MEMBER_ARGUMENTS if is_copying else []
+        self.copy_role = copy_role
+        extra_arguments = COPY_ARGUMENTS[copy_role] if copy_role else []
         self.process = await self._spawn_process(extra_arguments, is_new_cluster)
         self.gate = self.gate.record_start()
         logger.info("etcd started", process_id=self.process.process_id)
@@ -325,8 +388,13 @@ class LocalMember:
         node_list = self._options.registry.node_list
         founders = sorted(node_list.voters) if is_new_cluster else []
         peer_urls = [node_list.addresses[index].etcd_peer_url for index in founders]
+        timeout_ms = compute_election_timeout_ms(self._options.get_round_trip_seconds().values())
         arguments = await asyncio.to_thread(
-            self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
+            self._options.format_arguments,
+            self.directory.path,
+            peer_urls,
+            is_new_cluster,
+            timeout_ms,
         )
         return await EtcdProcess.start(
             self._binary, arguments + extra_arguments, self._lock_descriptor, len(node_list.voters)

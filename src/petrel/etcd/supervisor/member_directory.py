@@ -7,11 +7,13 @@ etcd/node-INDEX    names its node
 etcd/voter.json    present only if member/ belongs to a voter, or to a new node that is to be one
 etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
+etcd/absences.json the nodes that a recovery need not wait for, once one has left a node out
+etcd/timeout.json  a copy of the setting `recovery.timeout_seconds`, once that has been set
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/branch        present only if member/ holds a branch, which the node's next start moves away
 etcd/blank         present from that move, or a start without a log, until the next commit
 etcd/probe         synced at intervals, to time the disk
-etcd/stamp         counts up while the member runs, to show that the directory is an earlier copy
+etcd/stamp         the generation counter, which shows that the directory is an earlier copy
 etcd/member/       etcd's own files
 """
 
@@ -27,6 +29,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from petrel.etcd.supervisor import cluster_ids, wal
+from petrel.etcd.supervisor.absence_rules import AbsenceRecord
 from petrel.etcd.supervisor.resource_errors import is_resource_error
 from petrel.etcd.supervisor.timelines import History
 from petrel.files.atomic_writes import replace_atomically
@@ -36,7 +39,9 @@ from petrel.protocol.errors import PetrelError
 
 BRANCH_FILE = "branch"
 BLANK_FILE = "blank"
-LOG_FILES = ("voter.json", "history.json", "member")
+LOG_FILES = ("voter.json", "history.json", "absences.json", "member")
+# etcd allocates two log segments of 64 MB when it starts.
+MIN_FREE_BYTES = 160 * 2**20
 
 Content = TypeVar("Content")
 
@@ -58,12 +63,20 @@ class StoredHistory(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+class StoredAbsences(msgspec.Struct, frozen=True):
+    record: msgspec.Raw
+    checksum: int
+    format_version: Literal[1] = 1
+
+
 class MemberDirectory:
     def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
         self.path = path
         self._token_paths = (bootstrap_token_path, path.parent / bootstrap_token_path.name)
         self._marker_path = path / "voter.json"
         self._history_path = path / "history.json"
+        self._absences_path = path / "absences.json"
+        self._timeout_path = path / "timeout.json"
         self._divergence_path = path / "diverged"
         self._wal_directory = path / "member" / "wal"
         self._cached_tail: tuple[object, wal.LogTail | None] = (None, None)
@@ -97,6 +110,24 @@ class MemberDirectory:
         content = msgspec.json.encode(history)
         stored = StoredHistory(msgspec.Raw(content), zlib.crc32(content))
         self._write_file(self._history_path, msgspec.json.encode(stored))
+
+    def read_absences(self) -> AbsenceRecord:
+        """Return an empty record if the file is missing or damaged, as on an old disk."""
+        stored = _read_json(self._absences_path, StoredAbsences)
+        if stored is None or stored.checksum != zlib.crc32(stored.record):
+            return AbsenceRecord()
+        return msgspec.json.decode(stored.record, type=AbsenceRecord)
+
+    def write_absences(self, record: AbsenceRecord) -> None:
+        content = msgspec.json.encode(record)
+        stored = StoredAbsences(msgspec.Raw(content), zlib.crc32(content))
+        self._write_file(self._absences_path, msgspec.json.encode(stored))
+
+    def read_recovery_timeout(self) -> float | None:
+        return _read_json(self._timeout_path, float)
+
+    def write_recovery_timeout(self, timeout_seconds: float | None) -> None:
+        self._write_file(self._timeout_path, msgspec.json.encode(timeout_seconds))
 
     def read_divergence(self) -> str | None:
         if not self._divergence_path.exists():

@@ -1,13 +1,15 @@
 """The peer methods of the supervisors. A node declines a request by raising UnavailableError."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing, suppress
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
 from petrel.etcd.errors import EtcdError
+from petrel.etcd.supervisor.absence_rules import AbsenceRecord, Admission
 from petrel.etcd.supervisor.start_rules import LogState
 from petrel.etcd.supervisor.states import MemberStatus
 from petrel.etcd.supervisor.timelines import History, select_history
@@ -16,8 +18,14 @@ from petrel.rpc.methods import Empty, Method, Reply, Request
 from petrel.rpc.node_list import NodeList, NodeRegistry
 
 TIMEOUT_SECONDS = 2.0
+RECOVERY_TIMEOUT_SECONDS = 10.0
+"""Of one step. Dead nodes are excluded under any load, and a repetition prolongs that outage."""
 CANDIDACY_TIMEOUT_SECONDS = 1.0
 SLOW_ETCD_TIMEOUT_SECONDS = 10.0
+DEAD_NODE_SECONDS = 80.0
+"""A node counts as dead once it has answered no status request for this long."""
+
+CopyRole = Literal["sender", "receiver"]
 
 
 class SupervisorStatus(msgspec.Struct):
@@ -32,6 +40,7 @@ class SupervisorStatus(msgspec.Struct):
     has_leader: bool
     is_serving: bool
     is_replacing: bool
+    is_copying: bool
     is_diverged: bool
     lost_nodes: set[int]
     sync_seconds: float
@@ -39,6 +48,18 @@ class SupervisorStatus(msgspec.Struct):
     refusal: MemberStatus | None
     is_outdated: bool
     failed_start_count: int
+    absences: AbsenceRecord
+    dead_nodes: set[int]
+    can_restart: bool
+    """Whether the disk has the space that a start of the member needs."""
+    recovery_timeout_seconds: float | None
+
+
+class JoinRecovery(msgspec.Struct):
+    """Stops the member. One that has a leader declines, unless `is_exclusion`."""
+
+    recovery_id: str
+    is_exclusion: bool
 
 
 class RecoveryReport(msgspec.Struct):
@@ -48,22 +69,26 @@ class RecoveryReport(msgspec.Struct):
     commit_index: int
     cluster_id: int
     is_outdated: bool
-    witnessed_position: tuple[int, int] | None
+    reference_position: tuple[int, int] | None
     failed_start_count: int
     """Each start without a commit counts once, and twice if the member did not keep running."""
+    absences: AbsenceRecord
+    dead_nodes: set[int]
+    """Empty unless the node is a witness, as `absence_rules.py` defines it."""
 
 
 class ConfirmRecovery(msgspec.Struct):
     """Returns whether the member is still stopped, in this recovery, and has not diverged.
 
     The node must also know no other node list than the recovery's. `history` leads to
-    `last_term`, the term of the highest log's last entry.
+    `last_term`, the term of the highest log's last entry. The node syncs `admissions`.
     """
 
     recovery_id: str
     history: History
     last_term: int
     node_list_version: int
+    admissions: list[Admission]
 
 
 class StartMember(msgspec.Struct):
@@ -80,6 +105,7 @@ class StartMember(msgspec.Struct):
     commit_index: int
     cluster_id: int | None
     member_id: int | None = None
+    copy_role: CopyRole | None = None
 
 
 class KeyHash(msgspec.Struct, frozen=True):
@@ -105,12 +131,15 @@ GET_HASH = Method(53, int, KeyHash, TIMEOUT_SECONDS)
 
 The reply has an earlier revision only if the member's quorum has not committed that one.
 """
-JOIN_RECOVERY = Method(54, str, RecoveryReport, TIMEOUT_SECONDS)
-"""Takes a recovery ID, and stops the member. Declined if the member has a leader."""
-CONFIRM_RECOVERY = Method(55, ConfirmRecovery, bool, TIMEOUT_SECONDS)
-START_MEMBER = Method(56, StartMember, bool, TIMEOUT_SECONDS)
+JOIN_RECOVERY = Method(54, JoinRecovery, RecoveryReport, RECOVERY_TIMEOUT_SECONDS)
+CONFIRM_RECOVERY = Method(55, ConfirmRecovery, bool, RECOVERY_TIMEOUT_SECONDS)
+START_MEMBER = Method(56, StartMember, bool, RECOVERY_TIMEOUT_SECONDS)
 SYNC_NODE_LIST = Method(57, NodeList, bool, TIMEOUT_SECONDS)
 """Replies, once the node has synced this list or a later one, whether its member serves."""
+CALL_BACK = Method(48, int, bool, TIMEOUT_SECONDS)
+"""Declined unless the node with that index answers a status request."""
+SYNC_ADMISSION = Method(49, Admission, bool, TIMEOUT_SECONDS)
+"""Declined unless the member serves in the admission's timeline."""
 CALL_ETCD = Method(59, EtcdCall, dict[str, Any], TIMEOUT_SECONDS + 0.5)
 """Passes a request to the node's member, whose client port listens on loopback only."""
 CALL_SLOW_ETCD = Method(62, EtcdCall, dict[str, Any], SLOW_ETCD_TIMEOUT_SECONDS + 0.5)
@@ -140,10 +169,18 @@ class RemoteMember(NamedTuple):
 class SupervisorPeers:
     """Sends requests to any node, this one included."""
 
-    def __init__(self, node_index: int, registry: NodeRegistry, call: PeerCall) -> None:
+    def __init__(
+        self,
+        node_index: int,
+        registry: NodeRegistry,
+        call: PeerCall,
+        list_serving_nodes: Callable[[], Iterable[int]] = tuple,
+    ) -> None:
         self.node_index = node_index
         self.registry = registry
         self._call = call
+        self._list_serving_nodes = list_serving_nodes
+        self._silent_since: dict[int, float] = {}
 
     @property
     def voters(self) -> frozenset[int]:
@@ -164,8 +201,24 @@ class SupervisorPeers:
         try:
             reply: Reply = await self._call(node_index, method, request)
         except ApiError:
+            if method.id == GET_STATUS.id:
+                self._silent_since.setdefault(node_index, time.monotonic())
             return None
+        self._silent_since.pop(node_index, None)
         return reply
+
+    def find_silent_nodes(self) -> set[int]:
+        """Return the voters that have not answered since a failed status request."""
+        return self._silent_since.keys() & self.voters
+
+    def find_dead_nodes(self) -> set[int]:
+        latest_time = time.monotonic() - DEAD_NODE_SECONDS
+        return {i for i in self.find_silent_nodes() if self._silent_since[i] <= latest_time}
+
+    async def probe_suspected_nodes(self) -> None:
+        """Update the silent nodes. A healthy cluster needs no request for that."""
+        suspected_nodes = self.voters.difference(self._list_serving_nodes(), [self.node_index])
+        await self.collect_replies(suspected_nodes | self.find_silent_nodes(), GET_STATUS, Empty())
 
     def stream_replies(
         self, node_indices: Iterable[int], method: Method[Request, Reply], request: Request
@@ -194,12 +247,13 @@ class SupervisorPeers:
         async with self.stream_replies(node_indices, method, request) as replies:
             return {node_index: reply async for node_index, reply in replies}
 
-    async def may_have_candidate(self) -> bool:
-        """Return False only if every other node denies that its member is a candidate."""
+    async def may_have_candidate(self, absent_nodes: set[int]) -> bool:
+        """Return False only if every other node is absent, or denies that it is a candidate."""
+        node_indices = set(self.other_indices) - absent_nodes
         with suppress(TimeoutError):
             async with asyncio.timeout(CANDIDACY_TIMEOUT_SECONDS):
-                replies = await self.collect_replies(self.other_indices, GET_CANDIDACY, Empty())
-                return any(replies.get(index, True) for index in self.other_indices)
+                replies = await self.collect_replies(node_indices, GET_CANDIDACY, Empty())
+                return any(replies.get(index, True) for index in node_indices)
         return True
 
     async def fetch_history(self, node_index: int, term: int) -> History | None:

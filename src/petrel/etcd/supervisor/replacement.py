@@ -82,6 +82,8 @@ class Replacement:
         is_first_promotion = step.node_list is not None and step.action is Action.WRITE_RECORD
         if step.action is Action.ADD_LEARNER:
             cluster_id, self._member_id = await admin.add_learner(node_index)
+            if cluster_id != self._cluster_id:  # The node has no admission to a later timeline.
+                return False
             logger.info("etcd replacement", action=step.action.name, member_id=self._member_id)
             self._process = await self._member.start_learner(
                 self._generation, cluster_id, self._member_id

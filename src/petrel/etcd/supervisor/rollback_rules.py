@@ -14,9 +14,9 @@ def may_be_rollback(
     """Return whether every holder of some commit may be a copy or one of `lost_nodes`.
 
     Each commit is on a quorum. So that needs a quorum without a current log. Copies alone need
-    no declaration if a current log reaches the positions that their witnesses recorded.
+    no declaration if a current log reaches the positions that their reference counters have.
     """
-    positions = [report.witnessed_position for report in reports.values() if report.is_outdated]
+    positions = [report.reference_position for report in reports.values() if report.is_outdated]
     log_ends = {
         index: (report.log.last_term, report.log.last_index)
         for index, report in reports.items()

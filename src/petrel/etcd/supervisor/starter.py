@@ -6,21 +6,29 @@ from dataclasses import replace
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.admissions import request_admission
 from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.declarations import select_current_nodes
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.member_directory import MIN_FREE_BYTES
 from petrel.etcd.supervisor.messages import SupervisorStatus
+from petrel.etcd.supervisor.outage_rules import (
+    OutageEvent,
+    OutageState,
+    Recover,
+    advance_outage,
+    describe_recovery,
+)
 from petrel.etcd.supervisor.recovery import RecoveryCoordinator
 from petrel.etcd.supervisor.replacement import Replacement
 from petrel.etcd.supervisor.start_rules import get_restart_term
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
+from petrel.etcd.supervisor.timelines import History, get_timeline_number
 from petrel.rpc.methods import Empty
 
 DAMAGE_RETRY_SECONDS = 30.0
 MAX_FAST_BARRIER_COUNT = 2
-# etcd allocates two log segments of 64 MB when it starts.
-MIN_FREE_BYTES = 160 * 2**20
 
 
 class MemberStarter:
@@ -37,19 +45,20 @@ class MemberStarter:
         self._get_admin = get_admin
         self._set_status = set_status
         self._recovery = RecoveryCoordinator(member, peers, get_admin)
+        self._outage = OutageState(time.monotonic())
         self._used_peer_indices: set[int] = set()
         self._damage_retry_time: float | None = None
         self._barrier_count = 0
 
     def record_exit(self, was_verified: bool) -> None:
-        self._recovery.reset_timer()
+        self._outage = OutageState(self._outage.created_at)
         if was_verified:
             self._used_peer_indices.clear()
             self._barrier_count = 0
 
     async def try_to_start(self) -> None:
         """Raises EtcdError or OSError; it can then be repeated."""
-        member, recovery = self._member, self._recovery
+        member = self._member
         await member.check_log()
         # A barrier counts only if the member was stopped, at this generation, before it began.
         generation, node_list = member.gate.generation, self._peers.registry.node_list
@@ -58,7 +67,7 @@ class MemberStarter:
         if not member.gate.is_barrier_valid(generation) or member.is_running:
             return
         if peer_index is not None:
-            recovery.reset_timer()
+            self._outage = OutageState(self._outage.created_at)
             await self._start_with_quorum(member, peer_index, generation)
             return
         if node_list is not self._peers.registry.node_list:
@@ -66,9 +75,27 @@ class MemberStarter:
         if self._peers.node_index not in statuses:
             self._set_status(MemberStatus(MemberState.CONTACTING_PEERS))
             return
-        status = await recovery.recover_if_due(node_list, statuses)
-        self._set_status(replace(status, corruption_reason=member.corruption_reason))
+        event = OutageEvent(
+            time.monotonic(),
+            self._peers.node_index,
+            node_list,
+            statuses,
+            member.recovery_count,
+            member.last_report_time,
+        )
+        self._outage, action = advance_outage(self._outage, event)
+        if isinstance(action, Recover):
+            await self._recovery.run_recovery(node_list, action)
+            action = describe_recovery(statuses)
+        self._set_status(replace(action, corruption_reason=member.corruption_reason))
         self._expire_damage(member)
+
+    async def exclude_dead_nodes(self, live_nodes: list[int]) -> None:
+        """Restart the members of `live_nodes` through a recovery, although they have a leader."""
+        node_list = self._peers.registry.node_list
+        if node_list.voters.issuperset(live_nodes):
+            action = Recover(live_nodes, lost_nodes=set())
+            await self._recovery.run_recovery(node_list, action, is_exclusion=True)
 
     def _expire_damage(self, member: LocalMember) -> None:
         """Without a quorum there is no replacement, so periodically clear `corruption_reason`."""
@@ -105,14 +132,14 @@ class MemberStarter:
             raise EtcdError(f"node {peer_index} has data from before a change of the nodes")
         if history is None or not await member.adopt_history(generation, history, term):
             return
+        if await member.needs_admission():
+            await request_admission(admin, self._peers, get_timeline_number(term))
         marker = member.directory.read_marker()
         if member.has_usable_log() and marker is not None and not member.needs_replacement:
             for voter in await admin.list_members():
                 is_own = voter.node_index == self._peers.node_index and not voter.is_learner
                 if is_own and marker.member_id in (None, voter.member_id):
-                    min_term = get_restart_term(
-                        term, await admin.get_commit_index(), await self._peers.may_have_candidate()
-                    )
+                    min_term = await self._find_restart_term(admin, history, term)
                     await member.restart_after_barrier(generation, min_term, cluster_id)
                     return
         if not await member.discard_after_barrier(generation):
@@ -129,6 +156,14 @@ class MemberStarter:
             await replacement.run(self._find_serving_peer)
         finally:
             self.is_replacing = False
+
+    async def _find_restart_term(self, admin: EtcdAdmin, history: History, term: int) -> int:
+        """A node without an admission has never run in the timeline, and so holds no vote."""
+        number, commit_index = get_timeline_number(term), await admin.get_commit_index()
+        admissions = await admin.read_admissions(history[number].lost_nodes if number else ())
+        absent_nodes = {each.node_index for each in admissions if each.timeline_number < number}
+        may_have_candidate = await self._peers.may_have_candidate(absent_nodes)
+        return get_restart_term(term, commit_index, may_have_candidate)
 
     async def _find_serving_peer(self) -> EtcdAdmin | None:
         _, peer_index = await self._select_peer(lambda s: s.is_serving and s.has_leader)

@@ -30,7 +30,7 @@ class MemberState(Enum):
     )
     COMPARING_LOGS = "The nodes are comparing their etcd logs"
     JOINING = "The node is joining the etcd cluster as a new member"
-    COPYING_LOG = "The etcd member is copying the log of the other members"
+    COPYING_LOG = "The etcd members are copying the log to those that have none"
     STARTING = "The etcd member is starting"
     LEADERLESS = "The etcd member is running, but cannot reach a quorum"
     COMPARING_DATA = "The etcd member is comparing its data with the other members"

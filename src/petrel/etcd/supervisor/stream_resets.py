@@ -15,6 +15,7 @@ import structlog
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.peer_port import PeerPort
+from petrel.etcd.versions import STALLING_STREAM_RANGES, is_in_ranges, parse_version
 
 PROBE_INTERVAL_SECONDS = 0.5
 
@@ -24,8 +25,17 @@ logger = structlog.get_logger()
 async def reset_stalled_streams(
     peers: SupervisorPeers, get_port: Callable[[int], PeerPort], has_leader: Callable[[], bool]
 ) -> None:
-    """Reset both directions to each member that was silent while this one had no leader."""
-    own_port = get_port(peers.node_index)
+    """Reset both directions to each member that was silent while this one had no leader.
+
+    Return if the member's release does not need that.
+    """
+    own_port, version = get_port(peers.node_index), None
+    while version is None:
+        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        with suppress(EtcdError):
+            version = parse_version(await own_port.read_version())
+    if not is_in_ranges(version, STALLING_STREAM_RANGES):
+        return
     silent_nodes: set[int] = set()
 
     async def check_node(node_index: int) -> None:

@@ -2,8 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,21 +11,27 @@ import structlog
 
 from petrel.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.absence_rules import Admission, find_absent_nodes
 from petrel.etcd.supervisor.cluster_marker import check_owner, mark_owner
 from petrel.etcd.supervisor.declarations import (
     describe_refusal,
     is_recovery_needed,
     select_current_nodes,
 )
-from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
+from petrel.etcd.supervisor.generation_counter import (
+    GENERATION_COUNTER_FILE,
+    REFERENCE_COUNTER_FILE,
+    GenerationCounter,
+)
 from petrel.etcd.supervisor.local_member import LocalMember
-from petrel.etcd.supervisor.member_directory import MemberDirectory
+from petrel.etcd.supervisor.member_directory import MIN_FREE_BYTES, MemberDirectory
+from petrel.etcd.supervisor.member_probes import MemberProbes
 from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
-from petrel.etcd.supervisor.recovery import collect_lost_nodes, get_blocking_reason
+from petrel.etcd.supervisor.outage_rules import collect_lost_nodes, get_blocking_reason
 from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.starter import MemberStarter
@@ -44,6 +49,11 @@ from petrel.rpc.node_list import NodeList, NodeRegistry
 POLL_INTERVAL_SECONDS = 0.1
 DECLARATION_POLL_INTERVAL_SECONDS = 0.5
 MAX_RESTART_DELAY_SECONDS = 5.0
+WAITING_STATES = (
+    MemberState.WAITING_FOR_FIRST_START,
+    MemberState.WAITING_FOR_NEWEST_DATA,
+    MemberState.WAITING_FOR_QUORUM,
+)
 
 logger = structlog.get_logger()
 
@@ -65,6 +75,9 @@ class MemberSupervisor:
         bootstrap_token_path: Path,
         etcd_binary: str | None,
         call_peer: messages.PeerCall,
+        reference_directory: Path | None = None,
+        list_serving_nodes: Callable[[], Iterable[int]] = tuple,
+        get_round_trip_seconds: Callable[[], Mapping[int, float]] = dict,
     ) -> None:
         async def call_node(index: int, method: Method[Any, Any], request: Any) -> Any:
             if index == node_index:
@@ -80,6 +93,8 @@ class MemberSupervisor:
             messages.CONFIRM_RECOVERY: LocalMember.confirm_recovery,
             messages.START_MEMBER: LocalMember.start_in_recovery,
             messages.SYNC_NODE_LIST: self._sync_node_list,
+            messages.CALL_BACK: self._call_back,
+            messages.SYNC_ADMISSION: self._sync_admission,
         }
         self.handlers: dict[Method[Any, Any], Callable[[Any], Awaitable[Any]]] = {
             method: partial(self._handle_request, handler) for method, handler in handlers.items()
@@ -88,13 +103,16 @@ class MemberSupervisor:
         self.handlers[messages.CALL_SLOW_ETCD] = partial(
             self._call_etcd, timeout_seconds=messages.SLOW_ETCD_TIMEOUT_SECONDS
         )
-        self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
+        self._options = EtcdOptions(
+            cluster_id, node_index, registry, bind_host, certificates, get_round_trip_seconds
+        )
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         # This precedes the peer port, which would pass on another cluster's node list.
         check_owner(self._directory.path, cluster_id, node_index)
-        self._witness_path = bootstrap_token_path.with_name(WITNESS_FILE)
+        reference_directory = reference_directory or bootstrap_token_path.parent
+        self._reference_path = reference_directory / REFERENCE_COUNTER_FILE
         self._etcd_binary = etcd_binary
-        self._peers = messages.SupervisorPeers(node_index, registry, call_node)
+        self._peers = messages.SupervisorPeers(node_index, registry, call_node, list_serving_nodes)
         self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
@@ -119,12 +137,16 @@ class MemberSupervisor:
     def has_leader(self) -> bool:
         """Whether the member followed a leader at its last probe."""
         monitor = self._get_live_monitor()
-        return monitor is not None and monitor.has_leader
+        return monitor is not None and bool(monitor.state.has_leader)
 
     @property
     def has_slow_disk(self) -> bool:
         """Whether a quorum of other nodes syncs several times faster than this one."""
         return self._slow_disk.is_slow
+
+    async def transfer_leadership(self, node_index: int) -> None:
+        """Raises EtcdError unless this member leads."""
+        await self._get_admin(self._peers.node_index).transfer_leadership(node_index)
 
     @property
     def has_failed_disk(self) -> bool:
@@ -145,6 +167,22 @@ class MemberSupervisor:
         numbers = [number for number, timeline in history.items() if timeline.is_rollback]
         return history[max(numbers)].recovery_id if numbers else None
 
+    def list_absent_nodes(self) -> list[int]:
+        """Return the nodes that, as far as this one knows, a recovery would not wait for."""
+        absent_nodes = find_absent_nodes([self._member.absences] if self._member else [])
+        return sorted(absent_nodes & self._peers.voters)
+
+    def list_awaited_nodes(self) -> list[int]:
+        """Return the silent nodes for which the stopped member waits."""
+        if self.get_status().state not in WAITING_STATES:
+            return []
+        return sorted(self._peers.find_silent_nodes().difference(self.list_absent_nodes()))
+
+    async def store_recovery_timeout(self, timeout_seconds: float | None) -> None:
+        """Keep `recovery.timeout_seconds` for the times when etcd is down. Raises OSError."""
+        if self._member:
+            await self._member.store_recovery_timeout(timeout_seconds)
+
     def describe_outage(self) -> str:
         """Say why the member does not serve, without details for operators."""
         if self.is_removed:
@@ -159,16 +197,15 @@ class MemberSupervisor:
         if cause := self._describe_disk_failure():
             return MemberStatus(MemberState.DISK_FAILED, cause)
         monitor = self._get_live_monitor()
-        return monitor.status if monitor else self._status
+        return monitor.get_status() if monitor else self._status
 
     async def confirm_data(self) -> None:
         """Return if f other members confirm the keys; raise EtcdError.
 
         If a quorum contradicts them, the member is stopped and replaced.
         """
-        with suppress(OSError):
-            if (monitor := self._get_live_monitor()) and await monitor.compare_data():
-                return
+        if (monitor := self._get_live_monitor()) and await monitor.compare_data():
+            return
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         raise EtcdError("the other members did not confirm the keys")
 
@@ -221,8 +258,10 @@ class MemberSupervisor:
                 self._peers.node_index,
             )
             history = self._directory.read_history()
-            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path, history)
-            member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
+            counter = GenerationCounter(
+                self._directory.path / GENERATION_COUNTER_FILE, self._reference_path, history
+            )
+            member = LocalMember(self._options, self._directory, counter, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
             self._client = EtcdClient(address.etcd_client_url, self._ssl_context)
             self._member = member
@@ -252,6 +291,8 @@ class MemberSupervisor:
             if member.process is not None and member.process is not monitored_process:
                 monitored_process = member.process
                 starter.record_exit(await self._monitor_process(member, monitored_process))
+                if self._monitor and (fault := self._monitor.fault) and fault.live_nodes:
+                    await starter.exclude_dead_nodes(list(fault.live_nodes))
                 continue
             try:
                 await starter.try_to_start()
@@ -270,22 +311,24 @@ class MemberSupervisor:
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> bool:
         """Return, once the process has ended, whether it had verified its data."""
-        monitor = MemberMonitor(
+        probes = MemberProbes(
             member, process, self._client, self._get_admin, self._peers, self._slow_disk
         )
-        self._monitor = monitor
+        self._monitor = monitor = MemberMonitor(member, probes)
         await monitor.run()
-        if process is member.process:
-            monitor.classify_exit()
+        # A member that fails twice in a row fails before it serves, and is then replaced.
+        has_failed_to_start = process is member.process and not monitor.state.is_verified
+        if has_failed_to_start and process.has_reported_damage():
+            member.record_damage(f"etcd failed to start: {process.get_exit_cause()}")
         self._set_status(MemberStatus(MemberState.STOPPED, process.get_exit_cause()))
-        if monitor.is_verified:
+        if monitor.state.is_verified:
             self._restart_delay_seconds = 0
         if process.has_failed:
             await asyncio.sleep(self._restart_delay_seconds)
             self._restart_delay_seconds = min(
                 2 * self._restart_delay_seconds + POLL_INTERVAL_SECONDS, MAX_RESTART_DELAY_SECONDS
             )
-        return monitor.is_verified
+        return monitor.state.is_verified
 
     async def _handle_request(
         self, handler: Callable[[LocalMember, Any], Awaitable[Any]], request: Any
@@ -320,9 +363,18 @@ class MemberSupervisor:
         return await monitor.answer_hash_request(revision) if monitor else None
 
     async def _join_recovery(
-        self, member: LocalMember, recovery_id: str
+        self, member: LocalMember, request: messages.JoinRecovery
     ) -> messages.RecoveryReport | None:
-        return None if self.has_leader else await member.join_recovery(recovery_id)
+        if self.has_leader and not request.is_exclusion:
+            return None
+        return await member.join_recovery(request.recovery_id, self._peers.find_dead_nodes())
+
+    async def _call_back(self, _: LocalMember, node_index: int) -> bool | None:
+        status = await self._peers.send_request(node_index, messages.GET_STATUS, Empty())
+        return status is not None or None
+
+    async def _sync_admission(self, member: LocalMember, admission: Admission) -> bool | None:
+        return (self.is_serving and await member.store_admission(admission)) or None
 
     async def _sync_node_list(self, _: LocalMember, node_list: NodeList) -> bool:
         await self._peers.registry.adopt_list(node_list)
@@ -332,14 +384,20 @@ class MemberSupervisor:
         # A recovery that counted on this node's report would stop the other members in vain.
         if self._describe_disk_failure():
             return None
+        has_committed = (monitor := self._get_live_monitor()) and monitor.state.has_committed
+        has_usable_log = member.has_usable_log()
+        dead_nodes = (
+            self._peers.find_dead_nodes() if member.is_witness and has_usable_log else set()
+        )
         return SupervisorStatus(
-            has_log=member.has_usable_log() or self._directory.may_start_blank(),
+            has_log=has_usable_log or self._directory.may_start_blank(),
             can_bootstrap=self._directory.can_bootstrap(),
             is_running=member.is_running,
             has_leader=self.has_leader,
             is_serving=self.is_serving,
             is_replacing=self._changer.is_active
             or bool(self._starter and self._starter.is_replacing),
+            is_copying=bool(member.copy_role and member.is_running and not has_committed),
             is_diverged=self.is_diverged,
             lost_nodes=set(member.lost_nodes),
             sync_seconds=self._slow_disk.get_sync_seconds(),
@@ -347,6 +405,10 @@ class MemberSupervisor:
             refusal=member.refusal,
             is_outdated=member.has_outdated_log(),
             failed_start_count=0 if member.is_running else member.failed_start_count,
+            absences=member.absences if has_usable_log else member.absences.withdraw_exclusions(),
+            dead_nodes=dead_nodes,
+            can_restart=has_usable_log and self._directory.get_free_bytes() >= MIN_FREE_BYTES,
+            recovery_timeout_seconds=member.recovery_timeout_seconds,
         )
 
     def _validate_declaration(self, node_indices: list[int]) -> LocalMember:

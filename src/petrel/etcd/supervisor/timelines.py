@@ -15,6 +15,7 @@ TERMS_PER_TIMELINE = 10**13
 class Timeline(NamedTuple):
     """It continues the log that ends at (`base_term`, `base_index`), without `lost_nodes`.
 
+    Those were silent: absent, dead or declared lost.
     With `is_rollback`, an operator let it continue without a quorum's current disks.
     """
 
@@ -31,6 +32,8 @@ class LogEnd(NamedTuple):
     last_term: int
     last_index: int
     commit_index: int
+    last_write: tuple[int, int]
+    """The term and the index after which no entry changes any data."""
 
 
 History = dict[int, Timeline]
@@ -56,9 +59,9 @@ def select_history(candidates: Iterable[History], term: int) -> History | None:
     return None
 
 
-def was_declared_lost(node_index: int, log: LogEnd, history: Mapping[int, Timeline]) -> bool:
-    """Return whether a recovery went ahead without the node after `log` was written."""
-    own_number = get_timeline_number(log.last_term)
+def was_left_out(node_index: int, last_term: int, history: Mapping[int, Timeline]) -> bool:
+    """Return whether a recovery went ahead without the node after its log ended in `last_term`."""
+    own_number = get_timeline_number(last_term)
     return any(node_index in history[n].lost_nodes for n in history if n > own_number)
 
 
@@ -85,8 +88,9 @@ def find_divergence(
         return None
     timeline = cluster_history[next_number]
     base = (timeline.base_term, timeline.base_index)
-    # Nobody compared the log of a lost node, so any further entry in it may be committed.
-    may_be_committed = node_index in timeline.lost_nodes and (log.last_term, log.last_index) > base
+    # A further write of a lost node can be committed only if its quorum had no current reporter.
+    is_uncompared = timeline.is_rollback and node_index in timeline.lost_nodes
+    may_be_committed = is_uncompared and log.last_write > base
     if may_be_committed or log.commit_index > timeline.base_index:
         return (
             f"its log ends at (term, index) {(log.last_term, log.last_index)}, "

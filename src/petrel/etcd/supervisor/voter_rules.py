@@ -21,7 +21,7 @@ from petrel.etcd.supervisor.replacement_rules import (
     plan_voter_removal,
 )
 from petrel.etcd.supervisor.start_rules import get_quorum_size
-from petrel.protocol.node_messages import NodeState
+from petrel.protocol.operator.nodes import NodeState
 from petrel.rpc.node_list import NodeList
 
 

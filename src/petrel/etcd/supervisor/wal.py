@@ -25,6 +25,8 @@ FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
 LOOKAHEAD_BYTES = 2**20
 # The type of a record that follows the upper half of a frame header.
 RECORD_START_PATTERN = re.compile(rb"\x08(?<=\0\0\0[\0\x81-\x87]\x08)([\x02\x03])\x10")
+# The request that deletes the absent key "/", up to the tag of its header: a barrier or a read.
+BARRIER_PREFIX = b"\x2a\x03\x0a\x01/\xa2\x06"
 
 
 class RecordType(IntEnum):
@@ -45,6 +47,8 @@ class LogTail:
 
     state: LogState
     commit_index: int
+    last_write: tuple[int, int]
+    """The term and the index after which the log has only barriers and empty entries."""
     cluster_id: int
     path: Path
     end_offset: int
@@ -63,13 +67,16 @@ def read_log_tail(wal_directory: Path) -> LogTail | None:
     """Return None if the log has no entry. Raises CorruptLogError."""
     hard_state: dict[int, int] = {}
     snapshots = [(0, 0)]
-    tail, cluster_id = None, 0
+    tail, cluster_id, last_write = None, 0, b""
     for path in reversed(list_segments(wal_directory)):
         last_data: dict[int, bytes] = {}
         end = (path, 0, 0)
         for record_type, data, end_offset, crc in read_records(path):
             last_data[record_type] = data
             end = (path, end_offset, crc)
+            # The segment's first entry stands for the writes of the earlier segments.
+            if record_type == RecordType.ENTRY and (not last_write or _may_write(data)):
+                last_write = data
             if record_type == RecordType.SNAPSHOT:
                 snapshot, _ = decode_message(data)
                 snapshots.append((snapshot.get(2, 0), snapshot.get(1, 0)))
@@ -79,20 +86,29 @@ def read_log_tail(wal_directory: Path) -> LogTail | None:
         cluster_id = decode_message(last_data.get(RecordType.METADATA, b""))[0].get(2, cluster_id)
         hard_state = hard_state or decode_message(last_data.get(RecordType.HARD_STATE, b""))[0]
         # An entry replaces all entries from its index on, so the last one written ends the log.
-        entry, _ = decode_message(last_data.get(RecordType.ENTRY, b""))
-        if entry:
+        if last_entry := last_data.get(RecordType.ENTRY, b""):
             break
     if tail is None:
         return None
     commit_index = hard_state.get(3, 0)
     # etcd ignores a snapshot whose hard state was not written.
-    last_term, last_index = max(
-        (entry.get(2, 0), entry.get(3, 0)), *(s for s in snapshots if s[1] <= commit_index)
-    )
+    last_snapshot = max(position for position in snapshots if position[1] <= commit_index)
+    last_term, last_index = max(_decode_position(last_entry), last_snapshot)
     if last_index == 0:
         return None
     state = LogState(last_term, last_index, max(last_term, hard_state.get(1, 0)))
-    return LogTail(state, commit_index, cluster_id, *tail)
+    write_position = max(_decode_position(last_write), last_snapshot)
+    return LogTail(state, commit_index, write_position, cluster_id, *tail)
+
+
+def _decode_position(entry: bytes) -> tuple[int, int]:
+    fields, _ = decode_message(entry)
+    return fields.get(2, 0), fields.get(3, 0)
+
+
+def _may_write(entry: bytes) -> bool:
+    _, request = decode_message(entry)
+    return bool(request) and not request.startswith(BARRIER_PREFIX)
 
 
 def raise_term(tail: LogTail, term: int) -> None:

@@ -5,8 +5,8 @@ from cachetools import LRUCache
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import publication, records
-from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata import records
+from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.metadata.records import (
     ArchivedRound,
     ArchivePage,
@@ -15,9 +15,11 @@ from petrel.metadata.records import (
     Round,
     Version,
 )
+from petrel.metadata.teachers import publication
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.key_index import extend_index
 from petrel.server.blobs.patch_chains import find_chain, list_chain_versions
+from petrel.server.blobs.receipt_files import ReceiptFiles
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.storage.blob_store import BlobName
 
@@ -42,6 +44,7 @@ class Archive:
         self._blobs = blobs
         self._pages = LRUCache[int, tuple[ArchivePointer, ArchivePage]](CACHED_PAGE_COUNT)
         """By page index, so a page that has grown replaces its earlier content."""
+        self._receipt_files = ReceiptFiles(blobs)
 
     async def read_page(self, pointer: ArchivePointer) -> ArchivePage:
         """Return an empty page if a restore has lost its file."""
@@ -62,9 +65,14 @@ class Archive:
         return await self._blobs.replicate_blob("index", rounds[-1].round.number, content)
 
     async def write_receipts(
-        self, round_number: int, encrypted_receipts: dict[str, bytes]
+        self,
+        round_number: int,
+        encrypted_receipts: dict[str, bytes],
+        sealed_details: bytes | None = None,
     ) -> tuple[BlobName, Acknowledgements]:
-        receipts = records.ReceiptArchive(records.FORMAT_VERSION, encrypted_receipts)
+        receipts = records.ReceiptArchive(
+            records.FORMAT_VERSION, encrypted_receipts, sealed_details
+        )
         content = msgspec.msgpack.encode(receipts)
         return await self._blobs.replicate_blob("receipts", round_number, content)
 
@@ -85,9 +93,16 @@ class Archive:
         archived = await self._find_archived_round(snapshot, number)
         if archived is None:
             return None, None
+        receipt = await self._receipt_files.find_receipt(get_receipts_name(archived), site_name)
+        return archived.round, receipt
+
+    async def find_sealed_details(self, snapshot: Snapshot, number: int) -> bytes | None:
+        archived = await self._find_archived_round(snapshot, number)
+        return (await self._read_receipts(archived)).sealed_details if archived else None
+
+    async def _read_receipts(self, archived: ArchivedRound) -> records.ReceiptArchive:
         content = await self._blobs.read_range(get_receipts_name(archived))
-        receipts = msgspec.msgpack.decode(content, type=records.ReceiptArchive)
-        return archived.round, receipts.encrypted_receipts.get(site_name)
+        return msgspec.msgpack.decode(content, type=records.ReceiptArchive)
 
     async def find_version(self, snapshot: Snapshot, number: int) -> Version | None:
         if version := snapshot.get(records.VERSIONS, number):
@@ -139,7 +154,7 @@ class Archive:
         return [version.manifest for version in versions[-count:]]
 
     async def archive_round(
-        self, snapshot: Snapshot, round_: Round, versions: list[Version]
+        self, snapshot: Snapshot, round_: Round, versions: list[Version], sealed_details: bytes
     ) -> None:
         """Move the oldest round, the audit log and the oldest `versions` out of etcd.
 
@@ -154,7 +169,9 @@ class Archive:
         if previous := snapshot.get(records.ARCHIVE, publication.get_page_index(number)):
             page = await self.read_page(previous)
         receipts_name, receipt_copies = await self.write_receipts(
-            number, {name: upload.encrypted_receipt for name, upload in uploads.items()}
+            number,
+            {name: upload.encrypted_receipt for name, upload in uploads.items()},
+            sealed_details,
         )
         runs, run_copies = await extend_index(
             self._blobs, runs, [(upload.key_digest, number) for upload in uploads.values()], number
@@ -173,7 +190,7 @@ class Archive:
             runs,
             audit_names,
             versions,
-            [receipt_copies, run_copies, page_copies],
+            [receipt_copies, *run_copies, page_copies],
         )
 
     async def _find_archived_round(self, snapshot: Snapshot, number: int) -> ArchivedRound | None:

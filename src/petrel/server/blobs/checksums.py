@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from petrel.metadata.publication import get_page_index
+from petrel.metadata.teachers.publication import get_page_index
 from petrel.storage.blob_store import BlobName
 
 Checksums = Counter[int]

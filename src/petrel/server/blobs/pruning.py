@@ -4,9 +4,9 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import history
-from petrel.metadata.publication import get_first_kept_version
-from petrel.metadata.retention import list_pending_retractions
+from petrel.metadata.teachers import history
+from petrel.metadata.teachers.publication import get_first_kept_version
+from petrel.metadata.teachers.retention import list_pending_retractions
 from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.retractions import find_restored_version

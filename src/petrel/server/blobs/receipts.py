@@ -10,12 +10,16 @@ from dataclasses import dataclass
 import msgspec
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import attempts, records
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
 from petrel.metadata.records import Round
+from petrel.metadata.rounds import attempts
 from petrel.protocol.errors import NotFoundError
+from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.key_index import find_indexed_round
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
 from petrel.storage.encryption import Keyring
 from petrel.storage.key_runs import DIGEST_SIZE
 
@@ -53,6 +57,22 @@ def encrypt_receipt(keyring: Keyring, document: bytes) -> bytes:
     return keyring.seal(ENCRYPTION_PURPOSE, document)
 
 
+async def read_sparse_findings(
+    snapshot: Snapshot, round_number: int, keyring: Keyring
+) -> dict[str, list[str]]:
+    """Return the `sparse_findings` of each receipt that has some, by site name."""
+    uploads = dict(snapshot.get_all(records.UPLOADS.select_round(round_number)))
+
+    def decode_receipts() -> dict[str, list[str]]:
+        documents = (
+            keyring.unseal(ENCRYPTION_PURPOSE, u.encrypted_receipt) for u in uploads.values()
+        )
+        receipts = (msgspec.json.decode(document, type=Receipt) for document in documents)
+        return {each.site: list(each.sparse_findings) for each in receipts if each.sparse_findings}
+
+    return await run_on_cpu(decode_receipts)
+
+
 class Receipts:
     """Each lookup is as current as the last linearizable read before it. All raise ApiError."""
 
@@ -81,6 +101,17 @@ class Receipts:
         if receipt is None:
             raise NotFoundError(f"the receipts of round {round_number} were lost in a restore")
         return receipt
+
+    async def has_receipt(self, receipt: Receipt) -> bool:
+        """Whether its upload is saved in its round. The key index saves reading an archive."""
+        if await self.find_saved_round(receipt.site, receipt.idempotency_key) == receipt.round:
+            return True
+        try:
+            _, stored = await self.find_receipt(receipt.site, receipt.round)
+        except LostFileError:  # A restore has kept the round, and lost its receipts file.
+            return True
+        own = msgspec.json.decode(stored.document, type=Receipt) if stored else None
+        return own is not None and own.idempotency_key == receipt.idempotency_key
 
     async def find_saved_round(self, site_name: str, idempotency_key: str) -> int | None:
         """Return the round in which the site saved an upload with this key, however long ago."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -10,15 +11,19 @@ import structlog
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.history import HISTORY_FILES, HistoryFile
-from petrel.metadata.publication import (
+from petrel.metadata.records import (
+    HISTORY_FILES,
+    ArchivePointer,
+    HistoryFile,
+    Version,
+)
+from petrel.metadata.teachers.publication import (
     get_first_kept_version,
     get_latest_teacher,
     get_latest_version,
     get_page_index,
     list_versions,
 )
-from petrel.metadata.records import ArchivePointer, Version
 from petrel.protocol.errors import ApiError
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.checksums import Checksums, compute_checksums, find_differing_pages
@@ -36,6 +41,8 @@ SCAN_INTERVAL_SECONDS_PER_BLOB = 0.02
 # A year of hourly versions, 40 GB, takes about six hours.
 SCRUB_BYTES_PER_SECOND = 2 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
+CONCURRENT_REPAIR_COUNT = 4
+"""A repair mostly waits for round trips and syncs. Each holds up to one blob in memory."""
 
 logger = structlog.get_logger()
 
@@ -145,16 +152,20 @@ class BlobReconciler:
         missing = [name for name in referenced if name not in intact]
         self.repair_backlog = len(missing) + unread_count
         self._scanned_version = get_latest_version(snapshot)
-        for name in missing:
-            with suppress(ApiError):
-                await self._blobs.scrub_blob(name)
-                self._corrupt.discard(name)
-                self.repair_backlog -= 1
+        queue = iter(missing)
+        await asyncio.gather(*(self._repair_blobs(queue) for _ in range(CONCURRENT_REPAIR_COUNT)))
         if self.repair_backlog == 0:
             self._reconciled_state = state
             self._next_scan_at = time.monotonic() + max(
                 MIN_SCAN_INTERVAL_SECONDS, SCAN_INTERVAL_SECONDS_PER_BLOB * len(present)
             )
+
+    async def _repair_blobs(self, names: Iterator[BlobName]) -> None:
+        for name in names:
+            with suppress(ApiError):
+                await self._blobs.scrub_blob(name)
+                self._corrupt.discard(name)
+                self.repair_backlog -= 1
 
     async def _delete_dispensable(self, snapshot: Snapshot, unreferenced: set[BlobName]) -> None:
         """The next scan repeats a deletion that fails."""

@@ -3,8 +3,9 @@
 from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import high_water_marks, publication
 from petrel.metadata.records import Version
+from petrel.metadata.recovery import high_water_marks
+from petrel.metadata.teachers import publication
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive

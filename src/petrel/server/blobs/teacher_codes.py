@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.publication import get_first_kept_version
 from petrel.metadata.records import Version
+from petrel.metadata.teachers.publication import get_first_kept_version
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.rpc.tasks import spawn_task
@@ -135,13 +135,13 @@ class TeacherCodes:
         self, chain: PatchChain, name: BlobName, target: BlobStore | None
     ) -> None:
         """Verify that `chain` leads to the codes `name`, and write those to any `target`."""
-        task = partial(self._pool.run_task, compute_codes, self._blobs.store, chain, name, target)
+        job = partial(self._pool.run_job, compute_codes, self._blobs.store, chain, name, target)
         for source in (chain.base, *chain.patches):
             await self._blobs.ensure_blob(source)
-        if not await task():
+        if not await job():
             for source in (chain.base, *chain.patches):
                 await self._blobs.scrub_blob(source)
-            if not await task():
+            if not await job():
                 raise UnavailableError(
                     f"no patches lead to the labels of round {name.round_number}"
                 )

@@ -1,10 +1,9 @@
-"""The node's side of its byte workers: starting them, and choosing one for each socket or sync."""
+"""The node's side of its byte workers: starting them, and choosing one for each socket."""
 
 import asyncio
 import socket
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 from typing import TypeVar, cast
 
@@ -19,7 +18,6 @@ from petrel.server.processes.launcher import Launcher
 from petrel.server.processes.remote import RemoteObject
 from petrel.server.processes.supervisor import WorkerProcess
 from petrel.server.upload.writer import AttemptWriter
-from petrel.storage.fragment_store import AttemptKey, Extent
 
 Result = TypeVar("Result")
 
@@ -35,11 +33,11 @@ class ByteWorkerPool:
             for _ in range(config.budget.byte_worker_count)
         ]
         self._view = NodeView()
+        self._epoch = 0
         self._channels: list[Channel] = []
         """Those that have received a view, and may be closed by now."""
         self._public_sockets = _Balancer(self.workers)
         self._peer_sockets = _Balancer(self.workers)
-        self._syncs = _Balancer(self.workers)
 
     async def run(self, create_services: Callable[[Frontend, AttemptWriter], NodeServices]) -> None:
         """Keep the workers alive until cancelled. Each one calls its own `create_services(...)`."""
@@ -51,8 +49,16 @@ class ByteWorkerPool:
             self._view = view
             self._call_all(lambda channel: channel.call(ByteWorker.set_view, view))
 
+    def set_epoch(self, epoch: int) -> None:
+        self._epoch = epoch
+        self._call_all(lambda channel: _get_files(channel).set_epoch(epoch))
+
     def release_memory(self) -> None:
         self._call_all(lambda channel: channel.call(ByteWorker.release_memory))
+
+    def abort_connections(self) -> None:
+        """End the public port's active requests at once."""
+        self._call_all(lambda channel: _get_frontend(channel).abort_connections())
 
     async def close_connections(self) -> None:
         """Give the public port's active requests a moment, and close their connections."""
@@ -83,26 +89,12 @@ class ByteWorkerPool:
             lambda channel: channel.call(ByteWorker.serve_fragment_socket, descriptor, keys),
         )
 
-    async def sync_file(
-        self, name: AttemptKey, extents: list[Extent], bypass_cache: bool
-    ) -> list[Extent]:
-        """Run `FragmentFiles.sync_file` in a worker, and in a second one if that ends."""
-
-        async def sync_in_worker(channel: Channel) -> list[Extent]:
-            return await cast(FragmentFiles, RemoteObject(channel, "files")).sync_file(
-                name, extents, bypass_cache
-            )
-
-        with suppress(WorkerLostError):
-            return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
-        bypass_cache = True  # The lost worker's sync may have failed.
-        return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
-
     async def _connect_worker(self, channel: Channel) -> None:
         writer = cast(AttemptWriter, RemoteObject(channel, "writer"))
         channel.service = self._create_services(_get_frontend(channel), writer)
         self._channels = [channel, *(other for other in self._channels if not other.is_closed)]
         await channel.call(ByteWorker.set_view, self._view)
+        await _get_files(channel).set_epoch(self._epoch)
 
     def _call_all(self, call: Callable[[Channel], Awaitable[None]]) -> list[asyncio.Task[None]]:
         """No caller should wait for the results, because a worker may hang."""
@@ -146,6 +138,10 @@ class _Balancer:
             return await call(channel)
         finally:
             self._job_counts[worker] -= count
+
+
+def _get_files(channel: Channel) -> FragmentFiles:
+    return cast(FragmentFiles, RemoteObject(channel, "files"))
 
 
 def _get_frontend(channel: Channel) -> Frontend:

@@ -1,6 +1,5 @@
 """The composition root of one byte worker."""
 
-import gc
 import socket
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,10 +10,10 @@ from petrel.rpc.channel import Channel as PeerChannel
 from petrel.rpc.client import PeerClient
 from petrel.rpc.connection import start_connection
 from petrel.rpc.tasks import spawn_task
-from petrel.server import methods
-from petrel.server.allocator import trim_heap
+from petrel.server.allocator import collect_cycles, trim_heap
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.files import FragmentFiles, LossRecorder
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.http.frontend.messages import NodeRequests, ResumeRoutes
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.http.frontend.upload_bodies import UploadReceiver
@@ -22,6 +21,12 @@ from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.listener.registry import ConnectionRegistry
 from petrel.server.listener.tls import TlsIdentity
 from petrel.server.logs import divide_record_limit
+from petrel.server.methods.storage import (
+    DECODE_FRAGMENTS,
+    READ_FRAGMENTS,
+    VERIFY_FRAGMENTS,
+    WRITE_FRAGMENTS,
+)
 from petrel.server.processes.channel import Channel, Descriptor
 from petrel.server.processes.remote import RemoteObject
 from petrel.server.resources import ResourceBudget
@@ -78,8 +83,10 @@ class ByteWorker:
         self.files = FragmentFiles(
             config.fragment_store, cast(LossRecorder, RemoteObject(channel, "fragments"))
         )
-        peers.handlers.register_exchange(methods.WRITE_FRAGMENTS, self.files.handle_write)
-        peers.handlers.register_exchange(methods.READ_FRAGMENTS, self.files.handle_read)
+        peers.handlers.register_exchange(WRITE_FRAGMENTS, self.files.handle_write)
+        peers.handlers.register_exchange(VERIFY_FRAGMENTS, self.files.handle_verify)
+        peers.handlers.register_exchange(READ_FRAGMENTS, self.files.handle_read)
+        peers.handlers.register_exchange(DECODE_FRAGMENTS, FragmentReader(peers).handle_decode)
         resources = PipelineResources(
             peers, config.budget, config.temporary_directory, suspend_holder
         )
@@ -97,6 +104,7 @@ class ByteWorker:
     async def set_view(self, view: NodeView) -> None:
         has_round_closed, self._view = view.round_number != self._view.round_number, view
         self._peers.set_reachable_nodes(view.reachable_nodes)
+        self._peers.open_fragment_connections()
         self._scheduler.set_round(view.round_number)
         if has_round_closed:
             await run_on_cpu(trim_heap)  # The publication needs the memory that uploads have used.
@@ -107,5 +115,5 @@ class ByteWorker:
         await start_connection(peer_socket, channel, self._peers.handlers.dispatch_request)
 
     async def release_memory(self) -> None:
-        gc.collect()
+        collect_cycles()
         await run_on_cpu(trim_heap)

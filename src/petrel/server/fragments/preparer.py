@@ -5,33 +5,35 @@ the peers after the close.
 """
 
 from collections.abc import Iterator
+from itertools import groupby
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.rpc.peers import Peers
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_tasks import SliceKey
-from petrel.server.fragments.tiles import TileReader
+from petrel.server.fragments.slice_jobs import SliceKey
+from petrel.server.fragments.tiles import BATCH_SLICE_COUNT, TileReader
 from petrel.server.node_load import NodeLoad
-from petrel.server.round_plans import RoundPlan, RoundPlanner
+from petrel.server.round_plans import RoundPlan, RoundPlanner, StoredUpload
 
-BATCH_SLICE_COUNT = 256
+REMOTE_BATCH_SLICE_COUNT = 1024
+"""Enough to fill a link between regions for several round trips."""
 
 logger = structlog.get_logger()
 
 
 def list_standby_shards(plan: RoundPlan, node_index: int) -> list[int]:
-    """Return the shards that the node is assigned if their owner alone is absent."""
-    placement, members = plan.placement, set(plan.placement.membership.node_ids)
+    """Return the shards that the node is assigned if their owner is absent."""
+    placement = plan.placement
     return [
         shard_index
         for shard_index in range(plan.geometry.shard_count)
-        if (others := members - {placement.get_owner(shard_index)})
-        and placement.get_assignee(shard_index, others) == node_index
+        if placement.get_standby(shard_index) == node_index != placement.get_owner(shard_index)
     ]
 
 
@@ -76,6 +78,10 @@ class SlicePreparer:
         self._tiles = tiles
         self._cache = cache
         self._load = load
+        self._prepared: tuple[object, Snapshot] = (None, Snapshot())
+        """The last pass's choice of slices, and its snapshot."""
+        self._pending: list[StoredUpload] = []
+        """The uploads of that snapshot of which the cache may lack a slice."""
 
     async def prepare_slices(self) -> None:
         """Cache what the open round lacks, as far as it fits. Raises ApiError."""
@@ -83,46 +89,67 @@ class SlicePreparer:
         round_ = get_newest_round(self._store.snapshot)
         live_nodes = self._peers.list_operational_nodes()
         self.is_paused = False
+        if not self._store.snapshot.count_records(
+            table := records.UPLOADS.select_round(round_.number)
+        ):
+            return
         if self._peers.node_index not in live_nodes:
             return
         if len(live_nodes) < round_.membership.copy_count:
             return
-        for batch in self._iterate_batches(round_, live_nodes):
-            self.is_paused = self._load.is_busy
+        snapshot, plan = self._store.snapshot, self._planner.get_plan(round_)
+        site_count = max(1, snapshot.count_records(table), snapshot.count_records(records.SITES))
+        capacity = self._cache.get_capacity(round_.number)
+        indices = rank_slices(plan, self._peers.node_index, live_nodes, capacity // site_count)
+        choice = round_.number, plan.placement, live_nodes, indices
+        previous = self._prepared[1] if self._prepared[0] == choice else Snapshot()
+        added = filter(None, snapshot.get_changes(table, previous).values())
+        if self._prepared[0] != choice:
+            self._pending = []
+        self._pending += [self._planner.describe_upload(round_, upload) for upload in added]
+        self._prepared = choice, snapshot
+        for batch in self._iterate_batches(round_, indices, live_nodes):
+            # Screening needs the samples during a burst, and they are a small part of the bytes.
+            is_sample = batch[0].slice_index == plan.geometry.sample_slice_index
+            self.is_paused = self._load.is_publishing if is_sample else self._load.is_busy
             if self.is_paused or self._peers.list_operational_nodes() != live_nodes:
                 return
-            if not await self._tiles.cache_slices(batch):
+            if is_sample:
+                has_fit = await self._tiles.cache_samples(
+                    [key.upload for key in batch], plan.placement
+                )
+            else:
+                has_fit = await self._tiles.cache_slices(batch)
+            if not has_fit:
                 return
             geometry, placement = batch[0].upload.layout.geometry, batch[0].upload.layout.placement
-            shards = [index for _, index in batch if index < geometry.shard_count]
+            shards = [index for _, index, _ in batch if index < geometry.shard_count]
             if count := sum(placement.get_owner(index) not in live_nodes for index in shards):
                 logger.info("slices prefetched", round=round_.number, count=count)
+        self._pending = []
 
     def _needs_round(self, number: int) -> bool:
         round_ = self._store.snapshot.get(records.ROUNDS, number)
         return round_ is not None and round_.needs_fragments
 
-    def _iterate_batches(self, round_: Round, live_nodes: list[int]) -> Iterator[list[SliceKey]]:
-        snapshot = self._store.snapshot
-        saved = snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
-        if not (uploads := {upload.attempt_id: upload for upload in saved}):
-            return
-        site_count = max(len(uploads), snapshot.count_records(records.SITES))
-        bytes_per_upload = self._cache.get_capacity(round_.number) // site_count
-        plan = self._planner.get_plan(round_)
-        batch: list[SliceKey] = []
-        node_index = self._peers.node_index
-        for index in rank_slices(plan, node_index, live_nodes, bytes_per_upload):
-            is_shard = index < plan.geometry.shard_count
-            is_standby = is_shard and plan.placement.get_assignee(index, live_nodes) != node_index
-            cached = self._cache.get_offsets(round_.number, index)
-            for attempt_id in sorted(uploads.keys() - cached.keys()):
-                upload = self._planner.describe_upload(round_, uploads[attempt_id])
+    def _iterate_batches(
+        self, round_: Round, slice_indices: list[int], live_nodes: list[int]
+    ) -> Iterator[list[SliceKey]]:
+        """A batch has only samples, only this node's own shards, or only others."""
+        plan, node_index = self._planner.get_plan(round_), self._peers.node_index
+
+        def classify_slice(index: int) -> tuple[bool, bool, bool]:
+            if index == plan.geometry.sample_slice_index:
+                return True, False, False
+            is_standby = plan.placement.get_assignee(index, live_nodes) != node_index
+            return False, plan.placement.get_owner(index) == node_index, is_standby
+
+        for (is_sample, is_own, is_standby), group in groupby(slice_indices, classify_slice):
+            indices = list(group)
+            slice_count = BATCH_SLICE_COUNT if is_sample or is_own else REMOTE_BATCH_SLICE_COUNT
+            step = max(1, slice_count // len(indices))
+            for start in range(0, len(self._pending), step):
+                uploads = self._pending[start : start + step]
                 # With full copies, a standby's disk already has what a takeover needs.
-                if not (is_standby and upload.layout.has_slice(node_index, index)):
-                    batch.append(SliceKey(upload, index))
-                if len(batch) == BATCH_SLICE_COUNT:
+                if batch := self._tiles.list_uncached_slices(uploads, indices, is_standby):
                     yield batch
-                    batch = []
-        if batch:
-            yield batch

@@ -1,22 +1,34 @@
-"""Reading fragments from other nodes: from their holder, or else by decoding k others."""
+"""Reading fragments from other nodes: from their holder, or else by decoding k others.
+
+Decoding reads k times the bytes that it returns. So a node *delegates* it to the byte workers of
+the other nodes in rotation, which spreads that traffic and its CPU time over the cluster.
+"""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import count
 
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.rpc.peers import Peers
-from petrel.server import methods
+from petrel.rpc.client import PeerClient
+from petrel.rpc.connection import Payload
+from petrel.rpc.methods import Method, Request
 from petrel.server.concurrency import run_on_cpu
+from petrel.server.methods.storage import DECODE_FRAGMENTS, READ_FRAGMENTS, DecodeRequest
 from petrel.server.round_plans import StoredUpload
-from petrel.storage.fragment_store import AttemptKey
+from petrel.storage.fragment_store import AttemptKey, Extent
 from petrel.storage.layout import Stripe
-from petrel.storage.stripe_code import Buffer
+from petrel.storage.stripe_code import Buffer, get_stripe_code
 
-READ_BATCH_FRAGMENT_COUNT = 16
-CONCURRENT_BATCH_COUNT = 6
+READ_BATCH_BYTES = 2**22
+CONCURRENT_BATCH_COUNT = 12
+"""The batches together cover three round trips of 70 ms at 200 MB/s."""
+CONCURRENT_DECODE_COUNT = 2
+"""The delegated batches in one process. Each needs up to k times READ_BATCH_BYTES."""
+MAX_DELEGATION_COUNT = 2
 # After this time a node is suspended, and is only asked if the others do not suffice.
 SLOW_READ_SECONDS = 3.0
+SLOW_DECODE_SECONDS = 8.0
 
 
 @dataclass
@@ -34,6 +46,10 @@ class FragmentRead:
     @property
     def holder(self) -> int:
         return self.stripe.nodes[self.position]
+
+    @property
+    def stripe_key(self) -> tuple[AttemptKey, Extent]:
+        return self.name, self.stripe.extent
 
     @property
     def is_complete(self) -> bool:
@@ -61,31 +77,71 @@ class SliceRead:
     avoided_node: int | None = None
 
     def decrypt_slice(self, ciphertext: Buffer) -> None:
-        self.upload.cipher.decrypt_slice(self.slice_index, ciphertext, self.plaintext)
+        self.upload.decrypt_slice(self.slice_index, ciphertext, self.plaintext)
 
 
 class FragmentReader:
-    def __init__(self, peers: Peers) -> None:
+    def __init__(self, peers: PeerClient) -> None:
         self._peers = peers
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
+        self._decode_slots = asyncio.Semaphore(CONCURRENT_DECODE_COUNT)
+        self._delegation_indices = count(peers.node_index)
 
     @property
     def node_index(self) -> int:
         return self._peers.node_index
 
-    async def complete_reads(self, reads: list[FragmentRead], is_urgent: bool = True) -> None:
-        """Fetch until `get_fragment` works for each read; raise UnavailableError.
+    async def fetch_reachable_fragments(
+        self, reads: list[FragmentRead], is_urgent: bool = True, may_delegate: bool = True
+    ) -> None:
+        """Fetch until each read is complete, or has too few sources left.
 
-        An urgent read suspends a slow node, which also keeps new uploads away from it.
+        An urgent read suspends a slow node, which also keeps new uploads away from it. The reads of
+        one stripe share their fragments, so k of them decode all of its missing ones.
         """
-        while incomplete := [read for read in reads if not read.is_complete]:
-            reads_by_node = defaultdict(list)
-            for read in incomplete:
-                for node_index in self._select_sources(read):
-                    reads_by_node[node_index].append(read)
-            await asyncio.gather(
-                *(self._fetch_fragments(*entry, is_urgent) for entry in reads_by_node.items())
-            )
+        first_reads: dict[tuple[AttemptKey, Extent], FragmentRead] = {}
+        for read in reads:
+            first = first_reads.setdefault(read.stripe_key, read)
+            read.fragments, read.failed_nodes = first.fragments, first.failed_nodes
+        remaining_delegation_count = MAX_DELEGATION_COUNT * may_delegate
+        while True:
+            pending = [(read, self._select_sources(read)) for read in reads if not read.is_complete]
+            decoded_counts = Counter(read.stripe_key for read, nodes in pending if len(nodes) > 1)
+            reads_by_node = defaultdict[int, dict[object, FragmentRead]](dict)
+            delegated = []
+            for read, nodes in pending:
+                saves_bytes = len(nodes) > 1 and len(nodes) > 2 * decoded_counts[read.stripe_key]
+                if remaining_delegation_count and saves_bytes:
+                    delegated.append(read)
+                    continue
+                for node_index in nodes:
+                    reads_by_node[node_index][read.stripe_key] = read
+            calls = [
+                self._fetch_fragments(node_index, list(node_reads.values()), is_urgent)
+                for node_index, node_reads in reads_by_node.items()
+            ]
+            if delegated:
+                remaining_delegation_count -= 1
+                calls.append(self._delegate_reads(delegated, is_urgent))
+            if not calls:
+                return
+            await asyncio.gather(*calls)
+
+    async def handle_decode(
+        self, request: tuple[list[DecodeRequest], bool], _: memoryview
+    ) -> tuple[list[bool], Payload]:
+        entries, is_urgent = request
+        reads = []
+        for entry in entries:
+            code = get_stripe_code(entry.data_fragment_count, len(entry.nodes))
+            read = FragmentRead(entry.name, Stripe(entry.nodes, entry.extent, code), entry.position)
+            read.failed_nodes, read.avoided_node = entry.failed_nodes, read.holder
+            reads.append(read)
+        async with self._decode_slots:
+            await self.fetch_reachable_fragments(reads, is_urgent, may_delegate=False)
+            complete = [read for read in reads if read.is_complete]
+            fragments = await run_on_cpu(lambda: [read.get_fragment() for read in complete])
+        return [read.is_complete for read in reads], fragments
 
     async def read_remote_slices(self, reads: list[SliceRead], is_urgent: bool = True) -> None:
         """Raises UnavailableError."""
@@ -103,7 +159,11 @@ class FragmentReader:
             for read in reads
         ]
         async with self._batch_slots:
-            await self.complete_reads(fetches, is_urgent)
+            await self.fetch_reachable_fragments(fetches, is_urgent)
+            if numbers := [fetch.name.round_number for fetch in fetches if not fetch.is_complete]:
+                raise UnavailableError(
+                    f"too few fragments of an upload of round {numbers[0]} are reachable"
+                )
             await run_on_cpu(decrypt_slices)
 
     def _select_sources(self, read: FragmentRead) -> list[int]:
@@ -115,7 +175,7 @@ class FragmentReader:
         candidates = [
             node
             for node in read.stripe.nodes
-            if node in peers.statuses
+            if node in peers.list_reachable_nodes()
             and node not in read.fragments
             and node not in read.failed_nodes
         ]
@@ -124,9 +184,7 @@ class FragmentReader:
         if read.holder in candidates and not (is_avoided(read.holder) and has_alternative):
             return [read.holder]
         if len(candidates) < missing_count:
-            raise UnavailableError(
-                f"too few fragments of an upload of round {read.name.round_number} are reachable"
-            )
+            return []
         # The hash spreads the reads of different uploads over all nodes.
         candidates.sort(
             key=lambda node: (is_avoided(node), node != peers.node_index, hash((read.name, node)))
@@ -136,21 +194,65 @@ class FragmentReader:
     async def _fetch_fragments(
         self, node_index: int, reads: list[FragmentRead], is_urgent: bool
     ) -> None:
-        request = [(read.name, read.stripe.extent) for read in reads]
-        may_suspend = is_urgent and not self._peers.is_suspended(node_index)
+        request = [read.stripe_key for read in reads]
+        timeout_seconds = SLOW_READ_SECONDS if is_urgent else None
+        results = await self._request_fragments(
+            node_index, READ_FRAGMENTS, request, reads, timeout_seconds
+        )
+        for read, fragment in results:
+            if fragment is None:
+                read.failed_nodes.add(node_index)
+            else:
+                read.fragments[node_index] = fragment
+
+    async def _delegate_reads(self, reads: list[FragmentRead], is_urgent: bool) -> None:
+        """Ask one node, so that a slow one delays only its own batches."""
+        peers = self._peers
+        excluded = {peers.node_index, *(read.avoided_node for read in reads)}
+        nodes = [i for i in peers.list_reachable_nodes() - excluded if not peers.is_suspended(i)]
+        if not nodes:
+            return
+        entries = [
+            DecodeRequest(
+                read.name,
+                read.stripe.nodes,
+                read.stripe.extent,
+                read.stripe.code.data_fragment_count,
+                read.position,
+                read.failed_nodes,
+            )
+            for read in reads
+        ]
+        node_index = sorted(nodes)[next(self._delegation_indices) % len(nodes)]
+        timeout_seconds = SLOW_DECODE_SECONDS if is_urgent else None
+        results = await self._request_fragments(
+            node_index, DECODE_FRAGMENTS, (entries, is_urgent), reads, timeout_seconds
+        )
+        for read, fragment in results:
+            if fragment is not None:
+                read.fragments[read.holder] = fragment
+
+    async def _request_fragments(
+        self,
+        node_index: int,
+        method: Method[Request, list[bool]],
+        request: Request,
+        reads: list[FragmentRead],
+        timeout_seconds: float | None,
+    ) -> list[tuple[FragmentRead, memoryview | None]]:
+        """Return no result if the node exceeds `timeout_seconds`, which suspends it."""
         try:
-            async with asyncio.timeout(SLOW_READ_SECONDS if may_suspend else None):
-                found, payload = await self._peers.exchange(
-                    node_index, methods.READ_FRAGMENTS, request
-                )
+            is_suspended = self._peers.is_suspended(node_index)
+            async with asyncio.timeout(None if is_suspended else timeout_seconds):
+                found, payload = await self._peers.exchange(node_index, method, request)
         except TimeoutError:
             self._peers.suspend_node(node_index)
-            return
+            return []
         except ApiError:
             found, payload = [False] * len(reads), memoryview(b"")
+        results = []
         for read, is_found in zip(reads, found, strict=True):
-            if is_found:
-                size = read.stripe.extent.size
-                read.fragments[node_index], payload = payload[:size], payload[size:]
-            else:
-                read.failed_nodes.add(node_index)
+            size = read.stripe.extent.size * is_found
+            results.append((read, payload[:size] if is_found else None))
+            payload = payload[size:]
+        return results

@@ -1,21 +1,31 @@
 """Giving votes to the compute workers: from the cache or the disk, and else from the peers."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Callable
-from itertools import count
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from itertools import count, groupby
+from math import ceil
 from typing import TypeVar
 
+import numpy as np
+
+from petrel.placement.geometry import Geometry
+from petrel.placement.placement import Placement
+from petrel.protocol.errors import ApiError
+from petrel.protocol.votes import Rows
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.fragments import slice_tasks
+from petrel.server.fragments import slice_jobs
 from petrel.server.fragments.reader import (
     CONCURRENT_BATCH_COUNT,
-    READ_BATCH_FRAGMENT_COUNT,
+    READ_BATCH_BYTES,
     FragmentReader,
     SliceRead,
 )
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_tasks import MissingRows, SliceKey, TileSource
+from petrel.server.fragments.slice_jobs import MissingRows, SliceKey, TileSource
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
 from petrel.server.round_plans import StoredUpload
@@ -24,14 +34,22 @@ from petrel.storage.layout import Layout
 
 Result = TypeVar("Result")
 
+BATCH_SLICE_COUNT = 256
+MAX_PART_BYTES = 2**27
+"""A larger tile is split by finding, so that its jobs fill the cores evenly."""
+
 
 class UploadSet:
     """Saved uploads of one round, in the order of a tile's rows. Raises ApiError."""
 
-    def __init__(self, uploads: list[StoredUpload]) -> None:
+    def __init__(self, uploads: list[StoredUpload], placement: Placement) -> None:
+        """`placement` is the plan's. That of a cached layout may have outdated regions."""
+        self.placement = placement
         self.uploads = uploads
         self.round_number = uploads[0].name.round_number
-        self.shared = SharedValue(uploads)
+        self.shared = SharedValue(slice_jobs.UploadList(uploads))
+        self.row_counts = Counter[str]()
+        """For the log: how many rows the tiles have taken from each source."""
         self.rows_by_layout: dict[Layout, dict[str, int]] = defaultdict(dict)
         """Nearly all uploads have one layout. Rows are by attempt ID."""
         for row, upload in enumerate(uploads):
@@ -42,25 +60,49 @@ class TileReader:
     """Its asynchronous methods raise ApiError."""
 
     def __init__(
-        self, reader: FragmentReader, store: FragmentStore, cache: SliceCache, pool: ComputePool
+        self,
+        reader: FragmentReader,
+        store: FragmentStore,
+        cache: SliceCache,
+        pool: ComputePool,
+        list_live_nodes: Callable[[], list[int]],
     ) -> None:
         self.node_index = reader.node_index
         self._reader = reader
+        self._list_live_nodes = list_live_nodes
         self._store = store
         self._cache = cache
-        self._pool = pool
-        self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
+        self.pool = pool
+        # The pool's queue stays empty, so the job that finishes a shard waits for no other tile.
+        self._job_slots = asyncio.Semaphore(pool.worker_count)
+        self._takeover_locks = defaultdict[int, asyncio.Lock](asyncio.Lock)
+        self._batch_slots = asyncio.Semaphore(min(2 * pool.worker_count, CONCURRENT_BATCH_COUNT))
+        self._sample_lock = asyncio.Lock()
 
     def count_remote_rows(self, uploads: UploadSet, slice_index: int) -> int:
         """Return the number of uploads whose slice this node would have to get from its peers."""
         cached = self._cache.get_offsets(uploads.round_number, slice_index)
         return sum(
-            len(rows.keys() - cached.keys())
+            len(rows) - len(rows.keys() & cached.keys())
             for layout, rows in uploads.rows_by_layout.items()
             if not layout.has_slice(self.node_index, slice_index)
         )
 
-    async def cache_slices(self, keys: list[SliceKey]) -> bool:
+    def list_uncached_slices(
+        self, uploads: list[StoredUpload], slice_indices: list[int], is_remote_only: bool
+    ) -> list[SliceKey]:
+        """Return them by upload. `is_remote_only` omits those that this node's disk has."""
+        number = uploads[0].name.round_number
+        cached = {index: self._cache.get_offsets(number, index) for index in slice_indices}
+        return [
+            SliceKey(upload, index)
+            for upload in uploads
+            for index, offsets in cached.items()
+            if upload.name.attempt_id not in offsets
+            and not (is_remote_only and upload.layout.has_slice(self.node_index, index))
+        ]
+
+    async def cache_slices(self, keys: list[SliceKey], is_urgent: bool = False) -> bool:
         """Cache as many slices of one round as fit, and return whether all did."""
         number = keys[0].upload.name.round_number
         cached, offsets = self._cache.reserve_slices(number, [key.size for key in keys])
@@ -68,7 +110,7 @@ class TileReader:
 
         def confirm_slices(confirmed_offsets: list[int]) -> None:
             for offset in confirmed_offsets:
-                upload, slice_index = pending.pop(offset)
+                upload, slice_index, _ = pending.pop(offset)
                 cached.offsets[slice_index][upload.name.attempt_id] = offset
 
         try:
@@ -77,51 +119,178 @@ class TileReader:
                 for offset, key in pending.items()
                 if key.upload.layout.has_slice(self.node_index, key.slice_index)
             }:
-                task = slice_tasks.cache_slices
-                missing = await self._pool.run_task(task, self._store, cached.memory, local)
+                job = slice_jobs.cache_slices
+                missing = await self.pool.run_job(job, self._store, cached.memory, local)
                 confirm_slices(list(local.keys() - missing))
-            await self._fetch_slices(cached.memory, dict(pending), confirm_slices)
+            await self._fetch_slices(cached.memory, dict(pending), confirm_slices, is_urgent)
         finally:
             cached.size -= sum(key.size for key in pending.values())
         return len(offsets) == len(keys)
 
+    async def cache_samples(self, uploads: list[StoredUpload], placement: Placement) -> bool:
+        """Cache the rows of this node's own and standby findings, and return whether all fit."""
+        async with self._sample_lock:
+            cached, layout = self._cache.open_round(uploads[0].name.round_number), uploads[0].layout
+            if cached.sample_findings is None:
+                is_cached = partial(placement.findings.is_owner_or_standby, self.node_index)
+                cached.sample_findings = (*filter(is_cached, range(layout.geometry.finding_count)),)
+            index = layout.geometry.sample_slice_index
+            keys = [
+                SliceKey(upload, index, cached.sample_findings)
+                for upload in uploads
+                if cached.sample_findings and upload.name.attempt_id not in cached.offsets[index]
+            ]
+            starts = range(0, len(keys), BATCH_SLICE_COUNT)
+            batches = (keys[start : start + BATCH_SLICE_COUNT] for start in starts)
+            return all(await asyncio.gather(*map(self.cache_slices, batches)))
+
+    async def run_on_sample(
+        self,
+        uploads: UploadSet,
+        finding_index: int,
+        function: Callable[..., Result],
+        args: tuple[object, ...],
+        is_urgent: bool = True,
+    ) -> Result:
+        """Return `function(sample, reference votes, *args)` of one finding, both [site, byte].
+
+        A sample is encrypted whole, so the cache saves reading it again for each finding.
+        """
+        if held := [each for each in uploads.uploads if self.node_index in each.layout.holders]:
+            with suppress(ApiError):
+                await self.cache_samples(held, uploads.placement)
+        geometry = uploads.uploads[0].layout.geometry
+        findings, index = range(finding_index, finding_index + 1), geometry.sample_slice_index
+        source = await self._locate_rows(uploads, index, findings, is_urgent)
+        arguments = (geometry, function, args)
+        return await self._run_job(uploads, source, _apply_to_sample, arguments, is_urgent)
+
     async def run_on_tile(
         self,
         uploads: UploadSet,
-        slice_index: int,
+        shard_index: int,
         function: Callable[..., Result],
         args: tuple[object, ...],
         *,
-        finding_index: int | None = None,
         is_urgent: bool = True,
-    ) -> Result:
-        """Return `function(tile, *args)` from a worker; see TileSource.
+    ) -> list[Result]:
+        """Return `function(part, findings, *args)` for consecutive ranges of the tile's findings.
 
         An urgent read avoids the shard's owner, which would otherwise have combined it.
         """
+        await self._cache_remote_rows(uploads, shard_index, is_urgent)
+        geometry, row_count = uploads.uploads[0].layout.geometry, len(uploads.uploads)
+        findings = range(geometry.finding_count)
+        source = await self._locate_rows(uploads, shard_index, findings, is_urgent)
+        part_count = ceil(row_count * geometry.get_slice_size(shard_index) / MAX_PART_BYTES)
+        # Every part decrypts the whole slices that are only on the disk.
+        part_count = min(part_count, row_count // max(len(source.disk_rows), 1))
+        step = ceil(len(findings) / part_count)
+        parts = (replace(source, findings=findings[i : i + step]) for i in findings[::step])
+        return await _gather_results(
+            self._run_job(uploads, part, function, args, is_urgent) for part in parts
+        )
+
+    async def _cache_remote_rows(
+        self, uploads: UploadSet, shard_index: int, is_urgent: bool
+    ) -> None:
+        """Cache the rows that the disk should not have, because the scan reads them again.
+
+        The shards that this node takes over share stripes, so they are fetched together.
+        """
+        if not self.count_remote_rows(uploads, shard_index):
+            return
+        layout, live_nodes = uploads.uploads[0].layout, self._list_live_nodes()
+        placement, indices = uploads.placement, [shard_index]
+
+        def is_taken_over(index: int) -> bool:
+            is_absent = placement.get_owner(index) not in live_nodes
+            return is_absent and placement.get_assignee(index, live_nodes) == self.node_index
+
+        if live_nodes and is_taken_over(shard_index):
+            indices = list(filter(is_taken_over, range(layout.geometry.shard_count)))
+        async with self._takeover_locks[indices[0]]:
+            if keys := self.list_uncached_slices(uploads.uploads, indices, is_remote_only=True):
+                uploads.row_counts["taken_over_rows"] += len(keys)
+                await self.cache_slices(keys, is_urgent)
+
+    async def _locate_rows(
+        self, uploads: UploadSet, slice_index: int, findings: range, is_urgent: bool
+    ) -> TileSource:
+        """Fetch the rows that neither the cache nor the disk has."""
         cached = self._cache.find_round(uploads.round_number)
         offsets = cached.offsets[slice_index] if cached else {}
+        geometry, shift = uploads.uploads[0].layout.geometry, 0
+        if cached and slice_index == geometry.sample_slice_index:
+            if findings[0] in (cached_findings := cached.sample_findings or ()):
+                row_size = geometry.sample_size // geometry.finding_count
+                shift = (cached_findings.index(findings[0]) - findings[0]) * row_size
+            else:
+                offsets = {}
         cached_rows: dict[int, int] = {}
         disk_rows: list[int] = []
         remote_rows: list[int] = []
         for layout, rows in uploads.rows_by_layout.items():
-            cached_rows |= {row: offsets[name] for name, row in rows.items() if name in offsets}
+            cached_rows |= {
+                row: offsets[name] + shift for name, row in rows.items() if name in offsets
+            }
             uncached = disk_rows if layout.has_slice(self.node_index, slice_index) else remote_rows
             uncached += [row for name, row in rows.items() if name not in offsets]
+        uploads.row_counts.update(
+            cached_rows=len(cached_rows), disk_rows=len(disk_rows), remote_rows=len(remote_rows)
+        )
         shared_rows = [(cached.memory, cached_rows)] if cached else []
+        source = TileSource(
+            self._store, uploads.shared, slice_index, findings, shared_rows, disk_rows
+        )
+        return await self._add_remote_rows(uploads, source, remote_rows, is_urgent)
+
+    async def _add_remote_rows(
+        self, uploads: UploadSet, source: TileSource, rows: list[int], is_urgent: bool
+    ) -> TileSource:
+        if not rows:
+            return source
+        findings = tuple(source.findings)
+        keys = [SliceKey(uploads.uploads[row], source.slice_index, findings) for row in rows]
+        slices, memory = dict(zip(count(0, keys[0].size), keys)), SharedMemory()
+        await self._fetch_slices(memory, slices, is_urgent=is_urgent)
+        shift = findings[0] * keys[0].size // len(findings)
+        offsets = {row: offset - shift for row, offset in zip(rows, slices, strict=True)}
+        return source.add_shared_rows(memory, offsets)
+
+    async def _run_job(
+        self,
+        uploads: UploadSet,
+        source: TileSource,
+        function: Callable[..., Result],
+        args: tuple[object, ...],
+        is_urgent: bool,
+    ) -> Result:
         while True:
-            if remote_rows:
-                keys = [SliceKey(uploads.uploads[row], slice_index) for row in remote_rows]
-                slices, memory = dict(zip(count(0, keys[0].size), keys)), SharedMemory()
-                await self._fetch_slices(memory, slices, is_urgent=is_urgent)
-                shared_rows.append((memory, dict(zip(remote_rows, slices, strict=True))))
-            source = TileSource(
-                self._store, uploads.shared, slice_index, finding_index, shared_rows, disk_rows
-            )
-            result = await self._pool.run_task(slice_tasks.apply_to_tile, source, function, args)
+            async with self._job_slots:
+                result = await self.pool.run_job(slice_jobs.apply_to_tile, source, function, args)
             if not isinstance(result, MissingRows):
                 return result
-            remote_rows, disk_rows = result, sorted(set(disk_rows).difference(result))
+            uploads.row_counts["missing_rows"] += len(result)
+            source = await self._add_missing_rows(uploads, source, result, is_urgent)
+
+    async def _add_missing_rows(
+        self, uploads: UploadSet, source: TileSource, rows: list[int], is_urgent: bool
+    ) -> TileSource:
+        """Cache the lost slices of a shard as far as they fit, so that they are decoded once."""
+        missing, index = [uploads.uploads[row] for row in rows], source.slice_index
+        if index < missing[0].layout.geometry.shard_count:
+            if keys := self.list_uncached_slices(missing, [index], is_remote_only=False):
+                await self.cache_slices(keys, is_urgent)
+            cached = self._cache.open_round(uploads.round_number)
+            offsets = {
+                row: offset
+                for row, upload in zip(rows, missing, strict=True)
+                if (offset := cached.offsets[index].get(upload.name.attempt_id)) is not None
+            }
+            source = source.add_shared_rows(cached.memory, offsets)
+            rows = [row for row in rows if row not in offsets]
+        return await self._add_remote_rows(uploads, source, rows, is_urgent)
 
     async def _fetch_slices(
         self,
@@ -132,23 +301,63 @@ class TileReader:
     ) -> None:
         """Write `slices` from the peers to their offsets. Every batch ends before an error does."""
 
-        def create_read(key: SliceKey) -> SliceRead:
-            owner = key.upload.layout.placement.get_owner(key.slice_index)
-            return SliceRead(*key, memoryview(bytearray(key.size)), owner if is_urgent else None)
+        def get_avoided_node(key: SliceKey) -> int | None:
+            return key.upload.layout.placement.get_owner(key.slice_index) if is_urgent else None
+
+        def iterate_batches() -> Iterator[dict[int, SliceRead]]:
+            """The adjacent slices of one upload stay together, because they may share a stripe."""
+            batch: dict[int, SliceRead] = {}
+            size = 0
+            for _, items in groupby(slices.items(), lambda item: item[1].upload.name):
+                reads = {
+                    offset: SliceRead(
+                        *key[:2], np.empty(key.stored_size, np.uint8).data, get_avoided_node(key)
+                    )
+                    for offset, key in items
+                }
+                batch |= reads
+                size += sum(len(read.plaintext) for read in reads.values())
+                if size >= READ_BATCH_BYTES or len(batch) >= BATCH_SLICE_COUNT:
+                    yield batch
+                    batch, size = {}, 0
+            if batch:
+                yield batch
 
         def write_slices(reads: dict[int, SliceRead]) -> None:
             for offset, read in reads.items():
-                memory.write_bytes(offset, read.plaintext)
+                memory.write_bytes(offset, slices[offset].select_findings(read.plaintext))
 
-        async def fetch_batch(offsets: list[int]) -> None:
+        async def fetch_next_batch() -> bool:
             async with self._batch_slots:
-                reads = {offset: create_read(slices[offset]) for offset in offsets}
-                await self._reader.read_remote_slices(list(reads.values()), is_urgent)
-                await run_on_cpu(write_slices, reads)
-            on_written(offsets)
+                if reads := next(batches, None):
+                    await self._reader.read_remote_slices(list(reads.values()), is_urgent)
+                    await run_on_cpu(write_slices, reads)
+                    on_written(list(reads))
+                return bool(reads)
 
-        offsets, step = list(slices), READ_BATCH_FRAGMENT_COUNT
-        batches = (fetch_batch(offsets[i : i + step]) for i in range(0, len(offsets), step))
-        for error in await asyncio.gather(*batches, return_exceptions=True):
-            if error is not None:
-                raise error
+        async def fetch_batches() -> None:
+            while await fetch_next_batch():
+                pass
+
+        batches = iterate_batches()
+        await _gather_results(fetch_batches() for _ in range(CONCURRENT_BATCH_COUNT * bool(slices)))
+
+
+async def _gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but every call ends before an error is raised."""
+    results = []
+    for result in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+        results.append(result)
+    return results
+
+
+def _apply_to_sample(
+    rows: Rows,
+    _: range,
+    geometry: Geometry,
+    function: Callable[..., Result],
+    args: tuple[object, ...],
+) -> Result:
+    return function(*geometry.split_sample(rows[:, 0]), *args)

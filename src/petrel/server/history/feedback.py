@@ -5,6 +5,7 @@ published teachers. It reads no secret, no site statistic and no other upload, s
 nothing about the secret pool, screening, weights or the collusion scan.
 """
 
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,12 @@ from numpy.typing import NDArray
 
 from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import Codes
+from petrel.protocol.messages import Receipt
 from petrel.protocol.site_report import ProblemKind, UploadProblem
+from petrel.protocol.sparse_votes import (
+    SPARSE_CAUSE,
+    SPARSE_REMEDY,
+)
 from petrel.protocol.teacher_comparison import compare_with_teacher
 from petrel.protocol.votes import Probabilities
 
@@ -126,3 +132,12 @@ def list_problems(streaks: Streaks) -> list[UploadProblem]:
             last_round = max(streak.last_round for streak in members.values())
             problems.append(UploadProblem(kind, [*members], since_round, last_round, *explanation))
     return problems
+
+
+def list_receipt_problems(receipts: list[Receipt]) -> list[UploadProblem]:
+    """Report the sparse findings of the last of `receipts` at once: that verdict has no noise."""
+    if not (findings := receipts[-1].sparse_findings if receipts else ()):
+        return []
+    *_, first = takewhile(lambda receipt: receipt.sparse_findings == findings, reversed(receipts))
+    rounds = first.round, receipts[-1].round
+    return [UploadProblem("sparse", list(findings), *rounds, SPARSE_CAUSE, SPARSE_REMEDY)]

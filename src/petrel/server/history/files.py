@@ -1,6 +1,7 @@
 """The histories' files: compressed, encrypted blobs, each replaced as a whole."""
 
 import zlib
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -8,11 +9,12 @@ from cachetools import LRUCache
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata.history import HISTORY_FILES, FileChange, HistoryFile
-from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.records import HISTORY_FILES, HistoryFile
+from petrel.metadata.teachers.history import FileChange
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.server.blobs.reconciler import get_history_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import run_on_cpu
+from petrel.server.concurrency import CancellableSingleFlight, run_on_cpu
 from petrel.storage.encryption import Keyring
 
 PURPOSE = "history/1"
@@ -30,6 +32,8 @@ class HistoryFiles:
         self._blobs = blobs
         self._keyring = keyring
         self._contents = LRUCache[str, tuple[HistoryFile, Any]](CACHED_FILE_COUNT)
+        self._loads = CancellableSingleFlight[str, Any]()
+        """At the start of a burst, every site asks for the same file."""
 
     async def read_file(
         self, snapshot: Snapshot, name: str, content_type: type[Content]
@@ -38,11 +42,16 @@ class HistoryFiles:
         if file is None or self._blobs.is_lost(get_history_name(file)):
             return None
         if (cached := self._contents.get(name)) is None or cached[0] != file:
-            sealed = await self._blobs.read_range(get_history_name(file))
-            decoded = await run_on_cpu(_decode, self._keyring.unseal(PURPOSE, sealed), content_type)
+            decoded = await self._loads.run(
+                file.sha256, partial(self._load_content, file, content_type)
+            )
             cached = self._contents[name] = file, decoded
         content: Content = cached[1]
         return content
+
+    async def _load_content(self, file: HistoryFile, content_type: type[Content]) -> Content:
+        sealed = await self._blobs.read_range(get_history_name(file))
+        return await run_on_cpu(_decode, self._keyring.unseal(PURPOSE, sealed), content_type)
 
     async def write_file(
         self, snapshot: Snapshot, name: str, content: object, last_number: int

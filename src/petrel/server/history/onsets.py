@@ -7,8 +7,13 @@ from itertools import accumulate
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.protocol.history_messages import TeacherAlert, VersionSummary
-from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO, MAX_SHIFT
+from petrel.protocol.operator.history import TeacherAlert, VersionSummary
+from petrel.server.history.quality import (
+    MAX_DRIFT_JUMP,
+    MAX_DRIFT_ODDS_RATIO,
+    MAX_SHIFT,
+    ShapeChange,
+)
 
 MIN_SLOPE_RATIO = 2
 MIN_RISE_SHARE = 0.02
@@ -26,6 +31,8 @@ def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) 
     if rows[0][0].baseline_version != versions[-1].baseline_version:
         # The figures of an accepted version refer to the baseline that it replaced.
         findings[0] = replace(findings[0], drift=0.0, odds_drift=1.0, shift_drift=0.0)
+        findings[0] = replace(findings[0], jump_drift=0.0, spread_ratio=1.0, positive_ratio=1.0)
+    shape = ShapeChange(findings[-1].spread_ratio or 1, findings[-1].positive_ratio or 1)
     values: list[float | None]
     if alert.kind == "falling_score":
         losses = accumulate(-(finding.auroc_change or 0) for finding in findings)
@@ -34,6 +41,12 @@ def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) 
         values = [finding.odds_drift and math.log(finding.odds_drift) for finding in findings]
     elif (findings[-1].shift_drift or 0) >= MAX_SHIFT:
         values = [finding.shift_drift for finding in findings]
+    elif (findings[-1].jump_drift or 0) >= MAX_DRIFT_JUMP:
+        values = [finding.jump_drift for finding in findings]
+    elif shape.has_excess_positives():
+        values = [f.positive_ratio and abs(math.log(f.positive_ratio)) for f in findings]
+    elif shape.has_excess_spread():
+        values = [f.spread_ratio and abs(math.log(f.spread_ratio)) for f in findings]
     else:
         values = [finding.drift for finding in findings]
     series = {

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
-from petrel.protocol.history_messages import AlertKind, FindingSummary, TeacherAlert
 from petrel.protocol.messages import Manifest
 from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.operator.history import AlertKind, FindingSummary, TeacherAlert
 from petrel.protocol.proxy_set import CellMapping, match_keys
 from petrel.protocol.ranking import compute_auroc_change_error, compute_ranking_scores
 from petrel.protocol.reference_labels import ReferenceLabels
@@ -34,6 +34,16 @@ MAX_NOISE_LEVEL = 0.035
 """Also assumed until a finding's level is measured."""
 MAX_DRIFT_ODDS_RATIO = 10
 MAX_SHIFT = 0.3
+JUMP_LABEL_COUNT = 3
+MAX_JUMP, MAX_DRIFT_JUMP = 0.6, 0.8
+MIN_SPREAD_RATIO, MAX_SPREAD_RATIO = 0.6, 2.5
+"""Sites that learn sharpen the labels, so a rise has more room than a fall."""
+MIN_SPREAD_CODES = 7
+"""Half a logit. Below that, the shrinking noise of the first versions dominates the spread."""
+MIN_POSITIVE_RATIO, MAX_POSITIVE_RATIO = 0.45, 10
+POSITIVE_PSEUDOCOUNT = 10
+"""Added to the counts on both sides of 0.5, so that a few labels cannot change their ratio much."""
+LASTING_VERSION_COUNT = 3
 MAX_SCORE_FALL = 0.05
 SCORE_FALL_PER_LABEL = 0.4
 """With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
@@ -49,15 +59,30 @@ class Distance(NamedTuple):
     It is 1 - correlation if all labels move alike, and far more if 1% of them move by themselves.
     `odds_ratio` compares the mean probabilities, and is at least 1. `shift` is the difference
     of the sorted probabilities that 1% of them exceed, which shows a move of all positives.
+    `jump` is the difference of the probabilities that JUMP_LABEL_COUNT labels reach.
     """
 
     pattern: float
     odds_ratio: float
     shift: float
+    jump: float
+
+
+class ShapeChange(NamedTuple):
+    """The ratios to the baseline of the logits' deviation, and of the odds of a label above 0.5."""
+
+    spread_ratio: float
+    positive_ratio: float
+
+    def has_excess_spread(self) -> bool:
+        return not MIN_SPREAD_RATIO <= self.spread_ratio <= MAX_SPREAD_RATIO
+
+    def has_excess_positives(self) -> bool:
+        return not MIN_POSITIVE_RATIO <= self.positive_ratio <= MAX_POSITIVE_RATIO
 
 
 def get_max_change(noise_level: float) -> Distance:
-    return Distance(round(max(0.04, 3 * noise_level), 2), 3, MAX_SHIFT)
+    return Distance(round(max(0.04, 3 * noise_level), 2), 3, MAX_SHIFT, MAX_JUMP)
 
 
 def get_max_drift(noise_level: float, version_count: int) -> Distance:
@@ -67,6 +92,7 @@ def get_max_drift(noise_level: float, version_count: int) -> Distance:
         round(allowance + 3 * noise_level, 2),
         MAX_DRIFT_ODDS_RATIO,
         round(MAX_SHIFT + allowance / 2, 2),
+        MAX_DRIFT_JUMP,
     )
 
 
@@ -104,6 +130,8 @@ class Baseline(Struct, frozen=True):
     """Of the versions with a label that the baseline still follows after a change of the rule."""
     inverted_findings: frozenset[str] = frozenset()
     """Those whose last score contradicted the reference labels of its time."""
+    shape_excess_counts: dict[str, int] = {}
+    """By finding: the consecutive versions, up to the previous one, with an excess ShapeChange."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -116,7 +144,10 @@ class Baseline(Struct, frozen=True):
             noise_levels={},
             skipped_number_count=0,
             best_reference_codes=self.previous_reference_codes,
-            best_versions={},
+            best_versions=dict.fromkeys(
+                sorted(self.best_versions.keys() - self.inverted_findings), self.previous_version
+            ),
+            shape_excess_counts={},
             first_score_version=0,
             remaining_restart_count=0,
         )
@@ -199,7 +230,7 @@ def assess_version(
     if is_restored:
         later = [sample for number, sample in unretracted_samples if number >= baseline.version]
         base = np.where(reduce(_fill_withheld, later, codes) == NAN_CODE, last_codes, base)
-    noise_levels = dict(baseline.noise_levels)
+    noise_levels, excess_counts = dict(baseline.noise_levels), dict(baseline.shape_excess_counts)
     best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
     scored = (
         _load_codes(baseline.previous_reference_codes, reference.codes).copy()
@@ -221,13 +252,18 @@ def assess_version(
         max_drift = get_max_drift(noise_level, version_count)
         if change and (finding not in noise_levels or baseline.version == manifest.version):
             noise_levels[finding] = min(change.pattern, MAX_NOISE_LEVEL)
+        shape, shape_detail = compare_shapes(column, base[:, index], baseline.version)
+        if shape:
+            excess_counts[finding] = excess_counts.get(finding, 0) + 1 if shape_detail else 0
+        is_lasting = excess_counts.get(finding, 0) >= LASTING_VERSION_COUNT
         details: dict[AlertKind, str | None] = {
             "sudden_change": (
                 None
                 if is_restored
                 else _describe_excess(change, max_change, baseline.previous_version)
             ),
-            "drift": _describe_excess(drift, max_drift, baseline.version),
+            "drift": _describe_excess(drift, max_drift, baseline.version)
+            or (shape_detail if is_lasting else None),
         }
         summary = replace(
             summary,
@@ -235,6 +271,9 @@ def assess_version(
             drift=drift and drift.pattern,
             odds_drift=drift and round(drift.odds_ratio, 3),
             shift_drift=drift and drift.shift,
+            spread_ratio=shape and shape.spread_ratio,
+            positive_ratio=shape and shape.positive_ratio,
+            jump_drift=drift and drift.jump,
         )
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
@@ -269,6 +308,7 @@ def assess_version(
         best_versions=best_versions,
         inverted_findings=inverted,
         noise_levels=noise_levels,
+        shape_excess_counts=excess_counts,
         reference_indices=reference.labels.image_indices.astype("<i8").tobytes()
         if reference
         else b"",
@@ -331,12 +371,37 @@ def _select_rows(baseline: Baseline, content: bytes, reference: Reference | None
     return CellMapping(rows, np.arange(codes.shape[1])).convert_cells(codes, NAN_CODE).tobytes()
 
 
-def compute_distance(left: Codes, right: Codes) -> Distance | None:
-    """Compare one finding's labels where both are published; None if those are too few."""
+def _stack_published(left: Codes, right: Codes) -> Codes | None:
+    """Return one finding's labels where both are published; None if those are too few."""
     is_published = (left != NAN_CODE) & (right != NAN_CODE)
     if np.count_nonzero(is_published) < MIN_COMPARED_COUNT:
         return None
-    pair = np.stack([left[is_published], right[is_published]])
+    return np.stack([left[is_published], right[is_published]])
+
+
+def compare_shapes(
+    codes: Codes, base_codes: Codes, base_version: int
+) -> tuple[ShapeChange | None, str | None]:
+    """Return one finding's change, and a description if it exceeds a limit."""
+    if (pair := _stack_published(codes, base_codes)) is None:
+        return None, None
+    spreads = pair.std(axis=1).clip(min=MIN_SPREAD_CODES)
+    counts = np.count_nonzero(decode_codes(pair) > 0.5, axis=1)
+    odds = (counts + POSITIVE_PSEUDOCOUNT) / (pair.shape[1] - counts + POSITIVE_PSEUDOCOUNT)
+    change = ShapeChange(*(float(f"{new / old:.3g}") for new, old in (spreads, odds)))
+    if change.has_excess_positives():
+        share, base_share = counts / pair.shape[1]
+        text = f"The share of labels above 0.5 went from {base_share:.1%} to {share:.1%}"
+    elif change.has_excess_spread():
+        text = f"The spread of the labels' logits changed by a factor of {change.spread_ratio:.2f}"
+    else:
+        return change, None
+    return change, f"{text} since version {base_version}. Check the sites' training recipe."
+
+
+def compute_distance(left: Codes, right: Codes) -> Distance | None:
+    if (pair := _stack_published(left, right)) is None:
+        return None
     deviations = pair.std(axis=1, keepdims=True).clip(min=MIN_DEVIATION_CODES)
     scores = (pair - pair.mean(axis=1, keepdims=True)) / deviations
     quantile = max(MOVE_QUANTILE, 1 - MAX_IGNORED_MOVE_COUNT / pair.shape[1])
@@ -351,6 +416,7 @@ def compute_distance(left: Codes, right: Codes) -> Distance | None:
         round(float(move / unrelated_move) ** 2, 4),
         float(odds.max() / odds.min()),
         round(float(shift), 4),
+        round(float(np.sort(np.ptp(decode_codes(pair), axis=0))[-JUMP_LABEL_COUNT]), 3),
     )
 
 
@@ -424,6 +490,11 @@ def _describe_excess(distance: Distance | None, limit: Distance, version: int) -
         return (
             f"Over 1% of the labels have moved together by {distance.shift:.2f} since version "
             f"{version}; expected at most {limit.shift}."
+        )
+    if distance and distance.jump > limit.jump:
+        return (
+            f"Some labels have moved by {distance.jump:.2f} or more since version {version}; "
+            f"expected at most {limit.jump}."
         )
     return None
 

@@ -5,12 +5,13 @@ from typing import Literal
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import history, records
-from petrel.metadata.history import SITES_FILE
+from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.protocol import history_messages as messages
-from petrel.protocol.history_messages import CategorySpan, SiteHistories, SiteHistory
+from petrel.metadata.teachers import history
+from petrel.metadata.teachers.history import SITES_FILE
 from petrel.protocol.messages import Manifest
+from petrel.protocol.operator import history as messages
+from petrel.protocol.operator.history import CategorySpan, SiteHistories, SiteHistory
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
@@ -56,7 +57,9 @@ class SiteRecorder:
         number = round_.number
         manifest = await self.archive.find_manifest(snapshot, round_.teacher_version or 0)
         assert manifest is not None, "a published round has a version"
-        categories = await read_site_categories(snapshot, number, self.blobs, self.keyring)
+        categories = await read_site_categories(
+            snapshot, number, manifest.findings, self.blobs, self.keyring
+        )
         uploaders = set(snapshot.get_all(records.UPLOADS.select_round(number)))
         previous = await self.read_histories(snapshot)
         histories = await run_on_cpu(add_round, previous, manifest, categories, uploaders)

@@ -13,18 +13,20 @@ from msgspec.structs import replace
 from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import history, publication, records
-from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
+from petrel.metadata import records
+from petrel.metadata.records import HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
+from petrel.metadata.teachers import history, publication
+from petrel.metadata.teachers.history import BASELINE_FILE
 from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import UnavailableError
-from petrel.protocol.history_messages import (
+from petrel.protocol.messages import Manifest
+from petrel.protocol.operator.history import (
     FindingSummary,
     TeacherAlert,
     VersionHistory,
     VersionSummary,
 )
-from petrel.protocol.messages import Manifest
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive

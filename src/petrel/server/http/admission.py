@@ -4,20 +4,23 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import migrations, records
-from petrel.metadata.rounds import get_newest_round
-from petrel.protocol.credentials import hash_token
-from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.http.exchange import EXCHANGE
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
+from petrel.metadata.cluster.task_views import sum_round_numbers
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.http.exchange import EXCHANGE, DeferredAnswerError
+from petrel.server.http.frontend.messages import ExcludedTokens, hash_bearer_token
 from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.cpu_accounts import PARSED_BYTE_SECONDS, REQUEST_SECONDS, CpuScheduler
 from petrel.server.listener.registry import ANONYMOUS
+from petrel.server.slow_link import SLOW_LINK_REASON, SlowLinkMonitor
 
 MAX_SITE_BODY_BYTES = 2**18
 MAX_OPERATOR_BODY_BYTES = 2**20
 
 STORE = web.AppKey("store", MetadataStore)
 SCHEDULER = web.AppKey("scheduler", CpuScheduler)
+SLOW_LINK = web.AppKey("slow_link", SlowLinkMonitor)
 TOKEN_SHA256 = web.RequestKey("token_sha256", str)
 """Absent if the request has no bearer token."""
 
@@ -25,8 +28,13 @@ TOKEN_SHA256 = web.RequestKey("token_sha256", str)
 @web.middleware
 async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
     exchange, scheduler = request[EXCHANGE], request.app[SCHEDULER]
+    site_handler = _refuse_request if request.app[SLOW_LINK].is_slow else handler
+    if exchange.head.shared_tokens:
+        _admit_shared_request(request)
+        return await site_handler(request)
     client, is_site = _identify_client(request)
     exchange.assign_client(client)
+    handler = site_handler if is_site else handler
     account = scheduler.get_account(client)
     # SDKs and load balancers take a failed probe for a failed node.
     is_poll = is_site and request.method == "GET" and request.path.startswith("/v1/")
@@ -55,18 +63,38 @@ async def read_json_body(request: web.Request, max_bytes: int) -> bytes:
     return bytes(body)
 
 
+def _admit_shared_request(request: web.Request) -> None:
+    """Exclude every token but those of sites within their allowance, and charge the others."""
+    snapshot, scheduler = request.app[STORE].snapshot, request.app[SCHEDULER]
+    if is_current := migrations.is_current(snapshot):
+        scheduler.set_round(sum_round_numbers(snapshot))
+    excluded_digests = []
+    for digest in request[EXCHANGE].head.shared_tokens:
+        principal = snapshot.get(records.TOKENS, digest) if is_current else None
+        account = scheduler.get_account(digest) if principal and principal.role == "site" else None
+        if account is None or account.has_deficit:
+            excluded_digests.append(digest)
+        else:
+            account.charge(REQUEST_SECONDS)
+    if excluded_digests:
+        raise DeferredAnswerError(ExcludedTokens(excluded_digests))
+
+
 def _identify_client(request: web.Request) -> tuple[str, bool]:
     """Return the client by the local mirror, and whether it is a site. Authorizes nothing."""
     snapshot = request.app[STORE].snapshot
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
+    if (digest := hash_bearer_token(request.headers)) is None:
         return ANONYMOUS, False
-    request[TOKEN_SHA256] = digest = hash_token(token.strip())
+    request[TOKEN_SHA256] = digest
     if not migrations.is_current(snapshot):
         return ANONYMOUS, False
-    request.app[SCHEDULER].set_round(get_newest_round(snapshot).number)
+    request.app[SCHEDULER].set_round(sum_round_numbers(snapshot))
     principal = snapshot.get(records.TOKENS, digest)
     return (ANONYMOUS, False) if principal is None else (digest, principal.role == "site")
+
+
+async def _refuse_request(request: web.Request) -> web.StreamResponse:
+    return create_problem_response(UnavailableError(SLOW_LINK_REASON))
 
 
 def _create_overload_response() -> web.Response:

@@ -14,10 +14,9 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
 from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import records
-from petrel.metadata.forks import record_lost_endpoints
-from petrel.metadata.high_water_marks import get_last_lost_round
-from petrel.metadata.rounds import get_newest_round
-from petrel.protocol.admin_messages import Fork
+from petrel.metadata.recovery.forks import record_lost_endpoints
+from petrel.metadata.recovery.high_water_marks import get_last_lost_round
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import (
     ApiError,
     ErrorCode,
@@ -25,8 +24,10 @@ from petrel.protocol.errors import (
     UnavailableError,
     VerificationError,
 )
-from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
+from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, EndpointList
+from petrel.protocol.recovery.forks import Fork
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.tasks import split_task_route
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_with_fsync
@@ -41,6 +42,7 @@ FORK_PATHS = (
     "/v1/admin/status",
     "/v1/admin/fork",
     "/v1/admin/keys",
+    "/v1/admin/tasks",
     "/v1/admin/revoked-tokens",
 )
 """A stale node serves these too: after a rollback of all disks, they report and resolve it."""
@@ -59,11 +61,16 @@ def create_endpoint_list(cluster_id: str, node_list: NodeList, base_version: int
         list(dict.fromkeys(node_list.addresses[index].endpoint for index in sorted(indices)))
         for indices in (listed_nodes, retired_nodes)
     )
+    regions: dict[str, list[str]] = {}
+    for address in (node_list.addresses[index] for index in sorted(listed_nodes)):
+        if address.region and address.endpoint not in regions.setdefault(address.region, []):
+            regions[address.region].append(address.endpoint)
     return EndpointList(
         cluster_id,
         base_version + len(listed_nodes) + 2 * len(retired_nodes),
         endpoints,
         [endpoint for endpoint in retired_endpoints if endpoint not in endpoints],
+        regions=regions or msgspec.UNSET,
     )
 
 
@@ -150,7 +157,8 @@ class EndpointHandlers:
 
         Once one client has proven such a change, refuse every site.
         """
-        if not request.path.startswith("/v1/") or request.path.startswith(FORK_PATHS):
+        _, path = split_task_route(request.path)
+        if not path.startswith("/v1/") or path.startswith(FORK_PATHS):
             return await handler(request)
         text = request.headers.get(ENDPOINTS_HEADER) or "0"
         if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
@@ -174,7 +182,7 @@ class EndpointHandlers:
     def _is_from_operator(self, request: web.Request) -> bool:
         """Operators' commands also read the sites' routes, such as that of the current round."""
         principal = self._store.snapshot.get(records.TOKENS, request.get(TOKEN_SHA256) or "")
-        return request.path.startswith(OPERATOR_PATHS) or (
+        return split_task_route(request.path)[1].startswith(OPERATOR_PATHS) or (
             principal is not None and principal.role != "site"
         )
 

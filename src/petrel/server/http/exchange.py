@@ -5,13 +5,21 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
+from petrel.etcd.transaction import Snapshot
 from petrel.rpc.tasks import spawn_task
-from petrel.server.http.frontend.messages import RequestHead, Response
+from petrel.server.http.frontend.messages import ExcludedTokens, Hold, RequestHead, Response
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.upload.writer import AttemptWriter
 
 RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
 """Returns the bytes from an offset to the end of its block; at least one."""
+
+
+class DeferredAnswerError(Exception):
+    """Ends a handler without a response. The worker gets `instruction`, and asks again."""
+
+    def __init__(self, instruction: Hold | ExcludedTokens) -> None:
+        self.instruction = instruction
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,8 +38,8 @@ class Exchange:
     open_files: dict[str, list[OpenFile]]
     """By key, the files that the worker is sending, with one entry for each request."""
     client: str
-    confirm_token: Callable[[], Awaitable[object]] | None = None
-    """Awaited at the end of a body that the node reads. Raises ApiError."""
+    confirm_token: Callable[[int], Awaitable[Snapshot]] | None = None
+    """Returns `read_snapshot_after` of a read count, if that still authorizes the request."""
 
     def assign_client(self, client: str) -> None:
         """Make the connection count against the limits of `client`."""

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
+from petrel.protocol.tasks import get_task_route
 
 JSON_MEDIA_TYPE = "application/json"
 BINARY_MEDIA_TYPE = "application/octet-stream"
@@ -50,7 +51,7 @@ class Operation:
     request: Content | None = None
 
 
-def encode_document(operations: Sequence[Operation]) -> bytes:
+def create_document(operations: Sequence[Operation]) -> dict[str, Any]:
     types = [Problem]
     for operation in operations:
         parts = [*operation.parameters, operation.request, *operation.responses.values()]
@@ -64,7 +65,7 @@ def encode_document(operations: Sequence[Operation]) -> bytes:
     for operation in operations:
         path_item = paths.setdefault(operation.path, {})
         path_item[operation.method.lower()] = _describe_operation(operation, schemas)
-    document = {
+    return {
         "openapi": "3.1.0",
         "info": {"title": "Petrel", "version": version("petrel-distill")},
         "security": [{"bearer": []}],
@@ -74,7 +75,11 @@ def encode_document(operations: Sequence[Operation]) -> bytes:
             "securitySchemes": {"bearer": {"type": "http", "scheme": "bearer"}},
         },
     }
-    return msgspec.json.encode(document)
+
+
+def encode_document(document: Mapping[str, Any], task: str) -> bytes:
+    paths = {get_task_route(task, path): item for path, item in document["paths"].items()}
+    return msgspec.json.encode({**document, "paths": paths})
 
 
 def _describe_operation(operation: Operation, schemas: Mapping[Any, Any]) -> dict[str, Any]:

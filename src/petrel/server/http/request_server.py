@@ -9,11 +9,22 @@ from aiohttp.http import HttpVersion11, RawRequestMessage
 from multidict import CIMultiDict, CIMultiDictProxy
 from yarl import URL
 
-from petrel.metadata.rounds import get_limits
+from petrel.metadata.rounds.queries import get_limits
 from petrel.protocol.errors import NotFoundError
 from petrel.server.http.admission import STORE
-from petrel.server.http.exchange import EXCHANGE, Exchange, OpenFile, describe_response
-from petrel.server.http.frontend.messages import FILE_BLOCK_BYTES, RequestHead, Response
+from petrel.server.http.exchange import (
+    EXCHANGE,
+    DeferredAnswerError,
+    Exchange,
+    OpenFile,
+    describe_response,
+)
+from petrel.server.http.frontend.messages import (
+    FILE_BLOCK_BYTES,
+    Answer,
+    ExcludedTokens,
+    RequestHead,
+)
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.http.responses import create_internal_error_response
 from petrel.server.upload.writer import AttemptWriter
@@ -41,11 +52,12 @@ class RequestServer:
         self._record_queue_delay = record_queue_delay
         self._open_files: dict[str, list[OpenFile]] = {}
 
-    async def handle_request(self, head: RequestHead) -> Response | None:
-        """Return the response, or None if the handler has had the worker send a file."""
+    async def handle_request(self, head: RequestHead) -> Answer | ExcludedTokens:
         request = self._create_request(head)
         try:
             response = await self._server.request_handler(request)
+        except DeferredAnswerError as deferral:
+            return deferral.instruction
         except web.HTTPException as raised_response:
             response = raised_response
         except Exception:
@@ -77,7 +89,7 @@ class RequestServer:
             timeout_seconds = get_limits(self._store.snapshot).idle_timeout_seconds
             chunk = await self._frontend.read_chunk(head.request_id, timeout_seconds)
             if not chunk and exchange.confirm_token:
-                await exchange.confirm_token()
+                await exchange.confirm_token(self._store.started_read_count)
             return chunk
 
         headers = CIMultiDict(head.headers)

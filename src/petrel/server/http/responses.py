@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, RETRYABLE_STATUSES, ApiError, ErrorCode
+from petrel.protocol.tasks import DEFAULT_TASK, add_task_option
 
 
 def create_json_response(document: Any, status: int = 200) -> web.Response:
@@ -13,10 +14,10 @@ def create_json_response(document: Any, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json", headers=headers)
 
 
-def create_problem_response(error: ApiError) -> web.Response:
+def create_problem_response(error: ApiError, task: str = DEFAULT_TASK) -> web.Response:
     problem = error.to_problem()
     # A detail may quote a header whose bytes are not UTF-8.
-    detail = problem.detail.encode(errors="replace").decode()
+    detail = add_task_option(problem.detail, task).encode(errors="replace").decode()
     response = create_json_response(msgspec.structs.replace(problem, detail=detail), problem.status)
     response.content_type = PROBLEM_MEDIA_TYPE
     if problem.status in RETRYABLE_STATUSES:

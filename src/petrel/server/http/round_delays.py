@@ -6,13 +6,28 @@ from datetime import datetime
 
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import incidents, records, rounds
-from petrel.metadata.lost_changes import CONFIRMATION_REQUEST
+from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.metadata.rounds import RoundRule
+from petrel.metadata.recovery.lost_changes import CONFIRMATION_REQUEST
+from petrel.metadata.rounds.queries import (
+    RoundRule,
+    count_resumable_uploads,
+    count_voting_uploads,
+    get_enrolled_sites,
+    get_expected_sites,
+    get_min_uploads,
+    get_newest_round,
+    get_settings,
+    has_all_receipts,
+)
+from petrel.metadata.rounds.screening import has_screened_uploads
+from petrel.metadata.teachers import incidents
 from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER
 from petrel.protocol.settings import override_settings
-from petrel.server.http.operator.problems.wording import format_names
+from petrel.protocol.sparse_votes import (
+    SAFE_VOTE_SHARE,
+)
+from petrel.protocol.wording import format_names
 from petrel.server.scheduling.screener import ScreeningResult, list_awaited_findings, permits_close
 
 MIN_SITE_SHARE_FOR_SAME_NOISE = 0.8
@@ -33,23 +48,20 @@ def find_remedy(
     if round_.is_finished:
         return None
     if pause := snapshot.get(records.PAUSE):
-        if pause.needs_confirmation:
-            return f"Rounds are paused. {CONFIRMATION_REQUEST}"
-        if votes := incidents.find_suspended_votes(snapshot):
-            cause = incidents.describe_suspended_votes(votes)
-            return f"Rounds are paused. {cause} {incidents.describe_resume_options(votes)}"
-        return "Rounds are paused; `petrel round resume` ends the pause."
+        steps = [CONFIRMATION_REQUEST] if pause.needs_confirmation else []
+        steps += map(incidents.describe_blocker, incidents.list_resume_blockers(snapshot))
+        return f"Rounds are paused. {' '.join(steps) or '`petrel round resume` ends the pause.'}"
     if not round_.is_open:
         return None
-    number, min_uploads = round_.number, rounds.get_min_uploads(snapshot, round_, rule)
-    missing_count = min_uploads - rounds.count_voting_uploads(snapshot, number)
+    number, min_uploads = round_.number, get_min_uploads(snapshot, round_, rule)
+    missing_count = min_uploads - count_voting_uploads(snapshot, number)
     uploads = snapshot.get_all(records.UPLOADS.select_round(number))
-    shortfall = missing_count - len(rounds.get_expected_sites(snapshot, number) - uploads.keys())
+    shortfall = missing_count - len(get_expected_sites(snapshot, number) - uploads.keys())
     if shortfall > 0:
         return _find_shortfall_remedy(snapshot, round_, rule, min_uploads, shortfall)
-    resumable_count = rounds.count_resumable_uploads(snapshot, number)
+    resumable_count = count_resumable_uploads(snapshot, number)
     has_failed = screening is not None and not permits_close(snapshot, round_, screening, now)
-    if has_failed and resumable_count and rounds.has_all_receipts(snapshot, number):
+    if has_failed and resumable_count and has_all_receipts(snapshot, number):
         return (
             "Every active site has uploaded, but a version would have no trusted label. The "
             f"uploads of suspended sites ({resumable_count}) count again after `petrel site "
@@ -68,8 +80,18 @@ def find_remedy(
     return remedy
 
 
+def describe_sparse_uploads(sparse_findings: Mapping[str, list[str]]) -> str:
+    """Return a prefix of the remedy. `sparse_findings` is by site name."""
+    return (
+        f"{len(sparse_findings)} of the uploads score a finding on under {SAFE_VOTE_SHARE:.0%} of "
+        "the round's images, which is too few to pass screening. "
+        if sparse_findings
+        else ""
+    )
+
+
 def _list_resumable_sites(snapshot: Snapshot, round_number: int) -> set[str]:
-    sites = rounds.get_enrolled_sites(snapshot, round_number)
+    sites = get_enrolled_sites(snapshot, round_number)
     return {name for name, site in sites.items() if site.is_suspended and not site.is_revoked}
 
 
@@ -86,7 +108,7 @@ def _find_overdue_remedy(
             f"The round stays open until {missing_count} more of the missing sites upload; "
             f"{listing}"
         )
-    if rounds.has_screened_uploads(snapshot, round_, min_uploads):
+    if has_screened_uploads(snapshot, round_, min_uploads):
         return None
     if screening is None or permits_close(snapshot, round_, screening, round_.deadline):
         return (
@@ -135,10 +157,10 @@ def _find_shortfall_remedy(
 
 def _suggest_settings(snapshot: Snapshot, round_: Round, rule: RoundRule) -> str:
     """Describe the smallest change with which the next round can close, if there is one."""
-    site_count = len(rounds.get_enrolled_sites(snapshot, round_.number + 1))
+    site_count = len(get_enrolled_sites(snapshot, round_.number + 1))
     if site_count < MIN_CONTRIBUTORS:
         return ""
-    settings = rounds.get_settings(snapshot)
+    settings = get_settings(snapshot)
     reset = {"round.min_uploads": None} if (settings.round.min_uploads or 0) > site_count else {}
     lowered = {
         f"aggregation.{name}": value
@@ -169,7 +191,7 @@ def describe_round(
 ) -> dict[str, str]:
     """Return the response headers for round `number`. `round_` is None unless it has opened."""
     state: str
-    if round_ is None and number < rounds.get_newest_round(snapshot).number:
+    if round_ is None and number < get_newest_round(snapshot).number:
         state = "closed"  # Only a lost history had this round.
     elif round_ is None or (round_.is_open and not round_.has_window_begun(now)):
         state = "scheduled"
@@ -181,14 +203,14 @@ def describe_round(
 
 def describe_wait(snapshot: Snapshot, number: int, now: datetime) -> str | None:
     """Return None for a finished round. Sites learn no count, and no reason for a pause."""
-    newest = rounds.get_newest_round(snapshot)
+    newest = get_newest_round(snapshot)
     round_ = snapshot.get(records.ROUNDS, min(number, newest.number))
     if round_ is None or round_.is_finished:
         return None
     if snapshot.get(records.PAUSE):
         return "the operator has paused the rounds, and no teacher is published until they resume"
     if snapshot.get(records.FORK):
-        return "publication has stopped until the operator acknowledges a lost version"
+        return "publication has stopped until the operator acknowledges a fork"
     if round_.awaits_publication:
         return f"round {number} is closed, and its teacher is being computed"
     prefix = f"round {number} has not opened; " if number > round_.number else ""

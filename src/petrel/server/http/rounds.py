@@ -10,7 +10,7 @@ from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import rounds
+from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import (
     Receipt,
@@ -78,7 +78,7 @@ class RoundHandlers:
 
 
 def _describe_current_round(snapshot: Snapshot, now: datetime) -> RoundInfo:
-    newest = rounds.get_newest_round(snapshot)
+    newest = get_newest_round(snapshot)
     state: Literal["open", "scheduled"] = "open" if newest.has_window_begun(now) else "scheduled"
     privacy = get_privacy_settings(newest.settings)
     return RoundInfo(newest.number, state, newest.window_start, newest.deadline, now, privacy)

@@ -10,9 +10,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from cryptography import x509
 
-from petrel.protocol.cluster_key import PROOF_HEADER, verify_proof
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
-from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, UnavailableError
+from petrel.protocol.operator.cluster_key import PROOF_HEADER, verify_proof
+from petrel.protocol.operator.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.server.http.access import Authorizer, Caller
 from petrel.server.http.admission import (
     MAX_OPERATOR_BODY_BYTES,
@@ -47,7 +47,7 @@ class Router:
         self._authorizer = authorizer
         self._authority = authority
 
-    def define_routes(self, handlers: object) -> list[web.RouteDef]:
+    def define_routes(self, handlers: object, needs_enrolment: bool = True) -> list[web.RouteDef]:
         """Bind each route of a handler class to the instance `handlers`. GET implies HEAD."""
         definitions = []
         for name, route in get_routes(type(handlers)).items():
@@ -55,8 +55,10 @@ class Router:
             handler: Handler = call_handler
             if route.roles:
                 handler = self._authorizer.require_role(
-                    route.roles, call_handler, route.max_read_age_seconds
+                    route.roles, call_handler, route.max_read_age_seconds, needs_enrolment
                 )
+            if answer := route.answer_without_quorum:
+                handler = partial(_call_or_answer, handler, partial(answer, handlers))
             definitions.append(web.route(route.operation.method, route.operation.path, handler))
         return definitions
 
@@ -85,6 +87,15 @@ class Router:
             arguments[name] = caller if injected_type is Caller else request
         result = await self._actions.run_request(caller, partial(handler, **arguments))
         return result if isinstance(result, web.StreamResponse) else create_json_response(result)
+
+
+async def _call_or_answer(
+    handler: Handler, answer: Callable[[], web.Response], request: web.Request
+) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except UnavailableError:
+        return answer()
 
 
 def _add_request_id(caller: Caller, request: web.Request) -> Caller:

@@ -14,6 +14,7 @@ A handler returns a response, or a message that is sent as JSON with status 200.
 import inspect
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, TypeVar, get_args
 
 import msgspec
@@ -47,6 +48,8 @@ class Route:
     """`web.Request` or `Caller`, by argument name."""
     body_type: Any
     """None unless the handler takes a JSON body."""
+    answer_without_quorum: Callable[[Any], web.Response] | None
+    """A method that answers, with public data only, if the node cannot check the token."""
 
     def parse_arguments(self, request: web.Request, body: bytes) -> dict[str, Any]:
         """Raises INVALID_REQUEST."""
@@ -77,6 +80,7 @@ def route(
     raw_body: Content | None = None,
     max_read_age_seconds: float = 0,
     checks_proof: bool = False,
+    answer_without_quorum: Callable[[Any], web.Response] | None = None,
 ) -> Callable[[Handler], Handler]:
     """Attach a Route to a method of a handler class. Its docstring is the route's summary.
 
@@ -117,6 +121,7 @@ def route(
             parameters,
             injected_types,
             body.annotation if body else None,
+            answer_without_quorum,
         )
         return handler
 
@@ -158,5 +163,6 @@ def _convert_text(text: str, parameter: Parameter) -> Any:
     return msgspec.convert(int(text), parameter.type)
 
 
+@cache
 def _is_integer_type(annotation: Any) -> bool:
     return annotation is int or any(map(_is_integer_type, get_args(annotation)))

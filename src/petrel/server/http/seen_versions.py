@@ -1,10 +1,10 @@
-"""The routes on which a site presents the newest version and signing key that it saw."""
+"""The routes on which a site presents the newest version, receipt and signing key that it has."""
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from datetime import datetime
+from typing import TypeVar
 
-import msgspec
 import structlog
 from aiohttp import web
 from msgspec.structs import replace
@@ -12,26 +12,24 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
-from petrel.metadata.forks import (
-    record_endorsed_key,
-    record_lost_version,
-    record_unconfirmed_evidence,
-)
-from petrel.metadata.high_water_marks import find_lost_history, is_in_lost_page
-from petrel.metadata.lost_retractions import record_lost_retraction
-from petrel.metadata.rounds import RoundRule, get_newest_round
-from petrel.protocol.admin_messages import Fork
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
-from petrel.protocol.messages import Manifest, SeenVersion
-from petrel.protocol.signatures import find_signer
+from petrel.metadata.recovery import forks
+from petrel.metadata.recovery.high_water_marks import is_in_lost_page
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
+from petrel.protocol.messages import Manifest, Receipt, SeenReceipt, SeenVersion
+from petrel.protocol.recovery.forks import Fork, LostReceipt
+from petrel.protocol.signatures import decode_document, find_signer
 from petrel.protocol.signing_keys import SeenKey, SigningKey
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.retractions import list_retractions
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.http.access import ALL_ROLES, Caller
+from petrel.server.http.access import ALL_ROLES, SITES, Caller
 from petrel.server.http.admission import MAX_SITE_BODY_BYTES, read_json_body
 from petrel.server.http.openapi import Content
 from petrel.server.http.routes import route
+
+Document = TypeVar("Document", Manifest, Receipt)
 
 logger = structlog.get_logger()
 
@@ -40,6 +38,7 @@ logger = structlog.get_logger()
 class SeenVersionHandlers:
     store: MetadataStore
     archive: Archive
+    receipts: Receipts
     keys: ClusterKeys
     rule: RoundRule
     fetch_fork_time: Callable[[], Awaitable[datetime]]
@@ -57,55 +56,43 @@ class SeenVersionHandlers:
         stops.
         """
         body = await read_json_body(request, MAX_SITE_BODY_BYTES)
-        try:
-            manifest = msgspec.json.decode(body, type=Manifest)
-            signature = bytes.fromhex(manifest.signature)
-        except (ValueError, RecursionError) as error:
-            raise InvalidInputError(f"invalid manifest: {error}") from error
+        return await self.present_manifest(body, caller.name, "this site")
+
+    async def present_manifest(self, body: bytes, reporter: str, holder: str) -> SeenVersion:
+        """`reporter` is for the fork's record, and `holder` for the error message."""
+        manifest = _decode_document(body, Manifest, self.store.task)
         # The read must follow the body, whose version may be newer than the request's headers.
         snapshot = await self.store.read_snapshot()
         own = await self.archive.find_manifest(snapshot, manifest.version)
-        if own is not None and bytes.fromhex(own.signature) == signature:
+        if own is not None and bytes.fromhex(own.signature) == bytes.fromhex(manifest.signature):
             return SeenVersion(manifest.version, is_lost=False)
-        generations = self.store.snapshot.get(records.KEYS)
-        states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
-        signer = find_signer(body, manifest, states)
-        if signer is not None and is_in_lost_page(snapshot, manifest.version):
-            return SeenVersion(manifest.version, is_lost=False)
-        fork = Fork(manifest, caller.name, await self.fetch_fork_time())
-        retractions = await list_retractions(self.archive, snapshot) if signer else []
-        if signer is None or states[signer] == "retired":
-            # This is no proof, so it must not raise the privacy loss of a known lost history.
-            unconfirmed = replace(fork, is_confirmed=False)
-            if lost := find_lost_history(snapshot, manifest.version):
-                if signer is not None:
-                    await self.store.run_transaction(
-                        record_lost_retraction, unconfirmed, lost, retractions
-                    )
-                return SeenVersion(manifest.version, is_lost=True)
-            if signer is not None:
-                await self.store.run_transaction(
-                    record_unconfirmed_evidence, unconfirmed, self.rule
-                )
-            raise ApiError(
-                ErrorCode.INVALID_SIGNATURE,
-                f"the cluster lacks version {manifest.version} as this site saw it, and no current "
-                "key signed the site's copy. Tell the operator: the cluster may have lost its "
-                "history",
-            )
-        if states[signer] == "unused":
-            fork = replace(fork, lost_key=signer)
-        if await self.store.run_transaction(
-            record_lost_version, fork, generations, self.rule, retractions
-        ):
-            return SeenVersion(manifest.version, is_lost=True)
-        logger.error("history forked", version=manifest.version, reporter=caller.name)
-        raise ApiError(
-            ErrorCode.HISTORY_FORKED,
-            f"this site saw version {manifest.version}, which the cluster has lost, probably in a "
-            "restore. Publication has stopped until an operator runs "
-            "`petrel teacher acknowledge-fork`",
-        )
+        fork = Fork(manifest, reporter, await self.fetch_fork_time())
+        subject = f"{holder} saw version {manifest.version}"
+        return SeenVersion(manifest.version, await self._record_loss(body, manifest, fork, subject))
+
+    @route(
+        "POST",
+        "/v1/receipts/seen",
+        SITES,
+        raw_body=Content("The receipt, as it was served.", Receipt),
+    )
+    async def check_seen_receipt(self, request: web.Request, caller: Caller) -> SeenReceipt:
+        """Present the caller's last receipt.
+
+        If the cluster signed it and lacks it, the answer is `history_forked`, and publication
+        stops.
+        """
+        body = await read_json_body(request, MAX_SITE_BODY_BYTES)
+        receipt = _decode_document(body, Receipt, self.store.task)
+        if receipt.site != caller.name:
+            raise InvalidInputError(f"the receipt's site is not the caller, {caller.name!r}")
+        await self.store.read_snapshot()
+        if await self.receipts.has_receipt(receipt):
+            return SeenReceipt(receipt.round, is_lost=False)
+        lost = LostReceipt(receipt.round, receipt.saved_at, receipt.history_id)
+        fork = Fork(None, caller.name, await self.fetch_fork_time(), receipt=lost)
+        subject = f"this site has a receipt for its upload to round {receipt.round}"
+        return SeenReceipt(receipt.round, await self._record_loss(body, receipt, fork, subject))
 
     @route("POST", "/v1/signing-keys/seen", ALL_ROLES)
     async def check_seen_key(self, caller: Caller, body: SeenKey) -> SigningKey:
@@ -123,7 +110,7 @@ class SeenVersionHandlers:
         def record_key(transaction: Transaction) -> bool:
             # An acknowledgement can add a generation between two evaluations.
             replaced_keys = self.keys.list_replaced_keys()
-            return record_endorsed_key(transaction, key, replaced_keys, caller.name, now)
+            return forks.record_endorsed_key(transaction, key, replaced_keys, caller.name, now)
 
         if await self.store.run_transaction(record_key):
             raise ApiError(
@@ -132,3 +119,46 @@ class SeenVersionHandlers:
                 "waits until an operator runs `petrel teacher acknowledge-fork`",
             )
         return key
+
+    async def _record_loss(self, body: bytes, document: Document, fork: Fork, subject: str) -> bool:
+        """Return `is_lost` for a document that the cluster lacks, or raise the evidence's error."""
+        snapshot = self.store.snapshot
+        states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
+        if (signer := find_signer(body, document, states)) is None:
+            fork, is_lost = replace(fork, is_confirmed=False), forks.is_acknowledged(snapshot, fork)
+        elif is_in_lost_page(snapshot, fork.seen_version):
+            return False
+        else:
+            lost_key = signer if states[signer] == "unused" else None
+            fork = replace(fork, is_confirmed=states[signer] != "retired", lost_key=lost_key)
+            retractions = await list_retractions(self.archive, snapshot) if fork.manifest else []
+            is_lost = await self.store.run_transaction(
+                forks.record_lost_document, fork, snapshot.get(records.KEYS), self.rule, retractions
+            )
+        if is_lost:
+            return True
+        if not fork.is_confirmed:
+            raise ApiError(
+                ErrorCode.INVALID_SIGNATURE,
+                f"{subject}, which the cluster lacks, and no current key signed the site's copy. "
+                "Tell the operator: the cluster may have lost its history",
+            )
+        logger.error("history forked", evidence=fork.describe_evidence())
+        raise ApiError(
+            ErrorCode.HISTORY_FORKED,
+            f"{subject}, which the cluster has lost, probably in a restore. Publication has "
+            "stopped until an operator runs `petrel teacher acknowledge-fork`",
+        )
+
+
+def _decode_document(body: bytes, document_type: type[Document], task: str) -> Document:
+    try:
+        document = decode_document(body, document_type)
+    except VerificationError as error:
+        raise InvalidInputError(str(error)) from error
+    if document.task != task:
+        raise InvalidInputError(f"the document's task is {document.task[:60]!r}; expected {task!r}")
+    time = document.saved_at if isinstance(document, Receipt) else document.published_at
+    if time.tzinfo is None:
+        raise InvalidInputError(f"the document's time is {time}; expected a UTC offset")
+    return document

@@ -9,12 +9,14 @@ from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
-from petrel.metadata.rounds import get_newest_round
-from petrel.protocol.admin_messages import Ordinal
+from petrel.metadata.rounds.ordinals import get_round_number, get_round_ordinal
+from petrel.metadata.rounds.queries import get_newest_round
+from petrel.protocol.messages import Receipt
+from petrel.protocol.operator.fields import Ordinal
 from petrel.protocol.site_report import MAX_REPORTED_ROUND_COUNT, SiteReport
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.replicated_blobs import LostFileError
+from petrel.server.history.feedback import list_receipt_problems
 from petrel.server.history.upload_checks import UploadChecker
 from petrel.server.http.access import SITES, Caller
 from petrel.server.http.openapi import Content
@@ -49,6 +51,9 @@ class SiteReportHandlers:
             with suppress(LostFileError):
                 found.append((await self.receipts.find_receipt(caller.name, number))[1])
         problems = await self.checker.list_problems(snapshot, caller.name)
+        problems += list_receipt_problems(
+            [msgspec.json.decode(each.document, type=Receipt) for each in found if each]
+        )
         report = SiteReport(caller.name, min(numbers, default=end), end - 1, [], problems)
         receipts = [msgspec.Raw(receipt.encode_with_state()) for receipt in found if receipt]
         return create_json_response(msgspec.structs.replace(report, receipts=receipts))

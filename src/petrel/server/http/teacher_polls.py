@@ -1,35 +1,66 @@
-"""Waiting for a teacher version, without a linearizable read for each poll.
+"""Deciding whether a poll for a teacher version waits in its worker, and ending that wait.
 
 Invariant: a poll is answered from a snapshot that has every write which was committed before the
 poll arrived, and that snapshot has the caller's token. Any read that began after the arrival proves
 this, so a poll that waits usually shares one that the node has made for another reason.
 """
 
+import secrets
 from typing import Any
 
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import QUORUM_CHECK_INTERVAL_SECONDS, MetadataStore
 from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
-from petrel.metadata.publication import get_latest_version
-from petrel.server.http.access import confirm_token
+from petrel.metadata.teachers.publication import get_latest_version
+from petrel.rpc.tasks import spawn_task
+from petrel.server.http.exchange import DeferredAnswerError, Exchange
+from petrel.server.http.frontend.messages import Hold
+from petrel.server.http.frontend.server import Frontend
 
 MAX_WAIT_SECONDS = 60
 MAX_READ_AGE_SECONDS = QUORUM_CHECK_INTERVAL_SECONDS + 1
 """A node without such a recent read may lack a quorum, and must say so before a poll waits."""
 
 
-async def wait_for_version(
-    store: MetadataStore, token_sha256: str, after: int | None, wait_seconds: float
-) -> Snapshot:
-    """Return the snapshot from which to answer. Raises ApiError."""
+class TeacherPolls:
+    """The polls of one task."""
 
-    def is_answer_due(snapshot: Snapshot) -> bool:
-        """The answer after a change of the nodes moves the client off one that leaves."""
-        is_published = after is None or get_latest_version(snapshot) > after
-        return is_published or snapshot.get_revision(NODE_LIST) != list_revision
+    def __init__(self, store: MetadataStore) -> None:
+        self._store = store
+        self._topic = secrets.token_hex(8)
+        self._frontends: dict[tuple[int, int], set[Frontend]] = {}
+        """Those that hold polls, by the `_get_state` whose change releases them."""
 
-    read_count, list_revision = store.started_read_count, store.snapshot.get_revision(NODE_LIST)
-    tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
-    await store.wait_until(tables, is_answer_due, min(wait_seconds, MAX_WAIT_SECONDS))
-    return await confirm_token(store, token_sha256, read_count)
+    async def read_snapshot(
+        self, exchange: Exchange, after: int | None, wait_seconds: float
+    ) -> Snapshot:
+        """Return the snapshot from which to answer. Raises ApiError or DeferredAnswerError."""
+        version, list_revision = state = _get_state(self._store.snapshot)
+        hold = exchange.head.hold or Hold(
+            self._topic,
+            min(wait_seconds, MAX_WAIT_SECONDS),
+            self._store.started_read_count,
+            list_revision,
+            is_expired=wait_seconds == 0,
+        )
+        is_published = after is None or version > after
+        # The answer after a change of the nodes moves the client off one that leaves.
+        if is_published or hold.is_expired or hold.list_revision != list_revision:
+            assert exchange.confirm_token is not None
+            return await exchange.confirm_token(hold.read_count)
+        if state not in self._frontends:
+            self._frontends[state] = set()
+            spawn_task(self._release_polls(state))
+        self._frontends[state].add(exchange.frontend)
+        raise DeferredAnswerError(hold)
+
+    async def _release_polls(self, state: tuple[int, int]) -> None:
+        tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
+        await self._store.wait_until(tables, lambda snapshot: _get_state(snapshot) != state)
+        for frontend in self._frontends.pop(state):
+            spawn_task(frontend.release_requests(self._topic))
+
+
+def _get_state(snapshot: Snapshot) -> tuple[int, int]:
+    return get_latest_version(snapshot), snapshot.get_revision(NODE_LIST)

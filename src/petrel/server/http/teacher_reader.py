@@ -1,29 +1,38 @@
 """The content of teacher files: stored ones, and those that are derived on request."""
 
-import sys
+import asyncio
+from bisect import bisect_right
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
 
 import numpy as np
+from cachetools import LRUCache
 
-from petrel.protocol.codes import decode_codes
+from petrel.protocol.codes import Codes, decode_codes
 from petrel.protocol.errors import NotFoundError
 from petrel.protocol.messages import Manifest
-from petrel.protocol.teacher_files import build_labels_header, encode_patch
+from petrel.protocol.teacher_files import (
+    build_labels_header,
+    build_withheld_codes,
+    encode_patch_by_finding,
+)
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
 from petrel.server.blobs.teacher_codes import TeacherCodes
-from petrel.server.concurrency import run_on_cpu
-from petrel.server.http.block_cache import CAPACITY_BYTES, BlockCache
+from petrel.server.concurrency import CancellableSingleFlight, run_on_cpu
+from petrel.server.http.block_cache import BlockCache
 from petrel.server.http.files import RangeReader, prepend_bytes
 from petrel.server.listener.token_bucket import TokenBucket
 from petrel.storage.blob_store import BLOCK_SIZE, BlobKind, BlobName
 
 LABEL_SIZE = 2
-# Patches from older versions get about a tenth of a core; beyond that, sites download `codes`.
+# New pairs of versions get about a tenth of a core; beyond that, sites download `codes`.
 PATCH_BURST_CELL_COUNT = 2e8
 PATCH_CELLS_PER_SECOND = 1e7
-MAX_DERIVED_PATCH_BYTES = CAPACITY_BYTES // 2
+MEASURED_PATCH_COUNT = 32
+CONCURRENT_PART_COUNT = 3
+"""With more threads, the waits for the GIL make the encoding slower than with one."""
 
 
 @dataclass(frozen=True)
@@ -40,6 +49,9 @@ class TeacherReader:
         self._codes = codes
         self._blobs = blobs
         self._cache = BlockCache()
+        self._part_offsets = LRUCache[str, list[int]](MEASURED_PATCH_COUNT)
+        """By ETag. With them, a part that has left the cache is encoded again by itself."""
+        self._measurements = CancellableSingleFlight[str, list[int]]()
         self._patch_budget = TokenBucket(PATCH_BURST_CELL_COUNT, PATCH_CELLS_PER_SECOND)
 
     async def open_stored_file(self, manifest: Manifest, kind: BlobKind) -> TeacherFile:
@@ -65,38 +77,55 @@ class TeacherReader:
         )
         return TeacherFile(size, manifest.sha256, prepend_bytes(header, read_block))
 
-    async def open_patch(self, manifest: Manifest, base: Manifest) -> TeacherFile:
-        """Return the patch from any version. It is cached as one block."""
-        if base.version == manifest.parent_version and manifest.patch_sha256:
+    async def open_patch(self, manifest: Manifest, base: Manifest | None) -> TeacherFile:
+        """Return the patch from any version, or from version 0 if `base` is None."""
+        if base and base.version == manifest.parent_version and manifest.patch_sha256:
             return await self.open_stored_file(manifest, "patch")
-        etag = f"{base.codes_sha256}-{manifest.codes_sha256}"
-        read_remainder = partial(
-            self._cache.read_block, etag, sys.maxsize, lambda _: self._compute_patch(manifest, base)
+        etag = f"{base.codes_sha256 if base else 0}-{manifest.codes_sha256}"
+        read_part = partial(
+            self._cache.read_block, etag, 1, partial(self._encode_part, manifest, base)
         )
+        if (offsets := self._part_offsets.get(etag)) is None:
+            offsets = self._part_offsets[etag] = await self._measurements.run(
+                etag, partial(self._measure_parts, manifest, base, read_part)
+            )
 
-        async def read_block(offset: int) -> bytes:
-            """A view would let each slow reader keep a whole patch in memory."""
-            return bytes((await read_remainder(offset))[:BLOCK_SIZE])
+        async def read_block(offset: int) -> bytes | memoryview:
+            index = bisect_right(offsets, offset) - 1
+            return (await read_part(index))[offset - offsets[index] :]
 
-        return TeacherFile(len(await read_remainder(0)), etag, read_block)
+        return TeacherFile(offsets[-1], etag, read_block)
 
-    async def _compute_patch(self, manifest: Manifest, base: Manifest) -> bytes:
-        refusal = NotFoundError(
-            f"no patch from version {base.version} to {manifest.version} is available; download "
-            "the codes instead"
-        )
-        if base.proxy_set != manifest.proxy_set or self._patch_budget.get_level() < 0:
-            raise refusal
-        cell_count = manifest.image_count * len(manifest.findings)
-        self._patch_budget.charge(cell_count)
-        patch = bytearray()
-        for index in range(-(-cell_count // BLOCK_SIZE)):
-            blocks = [await self._read_codes(version, index) for version in (manifest, base)]
-            codes, base_codes = (np.frombuffer(block, np.uint8) for block in blocks)
-            patch += await run_on_cpu(encode_patch, codes, base_codes)
-            if len(patch) > MAX_DERIVED_PATCH_BYTES:
-                raise refusal
-        return bytes(patch)
+    async def _measure_parts(
+        self, manifest: Manifest, base: Manifest | None, read_part: RangeReader
+    ) -> list[int]:
+        """Return the offset of each part of a patch, and then its size."""
+        if (base and base.proxy_set != manifest.proxy_set) or self._patch_budget.get_level() < 0:
+            raise NotFoundError(
+                f"no patch from version {base.version if base else 0} to {manifest.version} is "
+                "available; download the codes instead"
+            )
+        self._patch_budget.charge(manifest.image_count * len(manifest.findings))
+        for version in filter(None, (manifest, base)):
+            await self._open_codes(version)
+        indices, sizes = range(-(-manifest.image_count // _count_part_images(manifest))), [0]
+        for start in indices[::CONCURRENT_PART_COUNT]:
+            batch = indices[start : start + CONCURRENT_PART_COUNT]
+            sizes += map(len, await asyncio.gather(*map(read_part, batch)))
+        return list(accumulate(sizes))
+
+    async def _encode_part(self, manifest: Manifest, base: Manifest | None, index: int) -> bytes:
+        finding_count = len(manifest.findings)
+        size = _count_part_images(manifest) * finding_count
+
+        async def read_cells(version: Manifest) -> Codes:
+            start, stop = index * size, (index + 1) * size
+            content = await self._codes.read_range(version, start, stop, is_download=True)
+            return np.frombuffer(content, np.uint8).reshape(-1, finding_count)
+
+        codes = await read_cells(manifest)
+        base_codes = await read_cells(base) if base else build_withheld_codes(codes.shape)
+        return await run_on_cpu(encode_patch_by_finding, codes, base_codes)
 
     async def _read_block(self, name: BlobName, block_index: int) -> bytes:
         start = block_index * BLOCK_SIZE
@@ -110,3 +139,7 @@ class TeacherReader:
     async def _read_codes(self, manifest: Manifest, block_index: int) -> bytes:
         start = block_index * BLOCK_SIZE
         return await self._codes.read_range(manifest, start, start + BLOCK_SIZE, is_download=True)
+
+
+def _count_part_images(manifest: Manifest) -> int:
+    return BLOCK_SIZE // len(manifest.findings)

@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from datetime import datetime
 from functools import partial
 from typing import Annotated
@@ -13,12 +13,13 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.high_water_marks import is_in_lost_page
-from petrel.metadata.publication import (
+from petrel.metadata.recovery.high_water_marks import is_in_lost_page
+from petrel.metadata.rounds.queries import get_limits
+from petrel.metadata.teachers.publication import (
     get_first_kept_version,
     get_latest_teacher,
+    get_latest_version,
 )
-from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import (
     MANIFEST_LENGTH_HEADER,
@@ -27,8 +28,9 @@ from petrel.protocol.messages import (
     Manifest,
 )
 from petrel.server.blobs.archive import Archive
-from petrel.server.http.access import ALL_ROLES, Caller
-from petrel.server.http.exchange import EXCHANGE, OpenFile
+from petrel.server.http.access import ALL_ROLES
+from petrel.server.http.download_log import DownloadLog
+from petrel.server.http.exchange import EXCHANGE, DeferredAnswerError, OpenFile
 from petrel.server.http.files import (
     RANGE_HEADER,
     describe_file_responses,
@@ -36,12 +38,12 @@ from petrel.server.http.files import (
     send_file,
     stream_range,
 )
-from petrel.server.http.frontend.messages import FileRange
+from petrel.server.http.frontend.messages import ExcludedTokens, FileRange
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content
 from petrel.server.http.responses import create_json_response, create_problem_response
 from petrel.server.http.round_delays import describe_round
 from petrel.server.http.routes import route
-from petrel.server.http.teacher_polls import MAX_READ_AGE_SECONDS, wait_for_version
+from petrel.server.http.teacher_polls import MAX_READ_AGE_SECONDS, TeacherPolls
 from petrel.server.http.teacher_reader import TeacherFile, TeacherReader
 from petrel.server.http.uploads import RoundNumber
 from petrel.storage.blob_store import BlobKind
@@ -73,6 +75,8 @@ class TeacherHandlers:
         self._store = store
         self._archive = archive
         self._reader = reader
+        self._polls = TeacherPolls(store)
+        self._downloads = DownloadLog()
         self._open_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         """By token. Opening an old version joins a queue, in which each token gets one entry."""
 
@@ -86,7 +90,6 @@ class TeacherHandlers:
     async def get_latest_manifest(
         self,
         request: web.Request,
-        caller: Caller,
         after: Annotated[Version | None, "Wait for a version above this one."] = None,
         wait: Annotated[float, Meta(ge=0), "Seconds, up to 60."] = 0,
         include_patch: Annotated[
@@ -101,7 +104,7 @@ class TeacherHandlers:
         ] = None,
     ) -> web.StreamResponse:
         """The latest version, never older than one that any node has reported."""
-        snapshot = await wait_for_version(self._store, caller.token_sha256, after, wait)
+        snapshot = await self._polls.read_snapshot(request[EXCHANGE], after, wait)
         latest = get_latest_teacher(snapshot)
         if latest and include_patch and latest.manifest.parent_version == after:
             with suppress(ApiError):
@@ -132,15 +135,17 @@ class TeacherHandlers:
         self,
         request: web.Request,
         version: Version,
-        base: Annotated[Version | None, "The version to start from; by default the parent."] = None,
+        base: Annotated[
+            Version | None, "The version to start from; by default the parent. 0 has no labels."
+        ] = None,
     ) -> web.StreamResponse:
         """The cells in which the codes differ from those of another version."""
         if base is None:
             return await self._send_stored_file(request, version, "patch")
-        manifest, base_manifest = [await self._find_kept_manifest(v) for v in (version, base)]
-        return await self._send_file(
-            request, partial(self._reader.open_patch, manifest, base_manifest)
-        )
+        manifest = await self._find_kept_manifest(version)
+        base_manifest = await self._find_kept_manifest(base) if base else None
+        open_file = partial(self._reader.open_patch, manifest, base_manifest)
+        return await self._send_file(request, manifest, min(version, base), open_file)
 
     @file_route("/v1/teachers/{version}/provisional")
     async def get_provisional_labels(
@@ -155,7 +160,8 @@ class TeacherHandlers:
     ) -> web.StreamResponse:
         """float16 probabilities, decoded from the codes; NaN is a withheld label."""
         manifest = await self._find_kept_manifest(version)
-        return await self._send_file(request, partial(self._reader.open_labels, manifest))
+        open_file = partial(self._reader.open_labels, manifest)
+        return await self._send_file(request, manifest, version, open_file)
 
     async def _send_with_patch(
         self, request: web.Request, version: records.Version
@@ -166,23 +172,41 @@ class TeacherHandlers:
         response.content_type = BINARY_MEDIA_TYPE
         file = OpenFile(len(document) + patch.size, prepend_bytes(document, patch.read_block))
         part = FileRange(f"patch/{version.manifest.signature}", 0, file.size)
-        return await stream_range(request, response, file, part, self._get_idle_timeout())
+        with self._record_downloads(request, version.manifest, file.size):
+            return await stream_range(request, response, file, part, self._get_idle_timeout())
+
+    def _record_downloads(
+        self, request: web.Request, manifest: Manifest, size: int
+    ) -> AbstractContextManager[None]:
+        site_count = len(request[EXCHANGE].head.shared_tokens) or 1
+        return self._downloads.record_downloads(manifest, site_count, size)
 
     async def _send_stored_file(
         self, request: web.Request, version: int, kind: BlobKind
     ) -> web.StreamResponse:
         manifest = await self._find_kept_manifest(version)
         return await self._send_file(
-            request, partial(self._reader.open_stored_file, manifest, kind)
+            request, manifest, version, partial(self._reader.open_stored_file, manifest, kind)
         )
 
     async def _send_file(
-        self, request: web.Request, open_file: Callable[[], Awaitable[TeacherFile]]
+        self,
+        request: web.Request,
+        manifest: Manifest,
+        oldest_version: int,
+        open_file: Callable[[], Awaitable[TeacherFile]],
     ) -> web.StreamResponse:
-        async with self._open_locks[request[EXCHANGE].client]:
+        exchange = request[EXCHANGE]
+        if not exchange.head.shared_tokens:
+            async with self._open_locks[exchange.client]:
+                file = await open_file()
+        elif oldest_version >= get_latest_version(self._store.snapshot) - 1:
             file = await open_file()
+        else:
+            raise DeferredAnswerError(ExcludedTokens(list(exchange.head.shared_tokens)))
         timeout_seconds = self._get_idle_timeout()
-        return await send_file(request, file.size, file.etag, file.read_block, timeout_seconds)
+        with self._record_downloads(request, manifest, file.size):
+            return await send_file(request, file.size, file.etag, file.read_block, timeout_seconds)
 
     def _get_idle_timeout(self) -> float:
         return get_limits(self._store.snapshot).idle_timeout_seconds

@@ -1,19 +1,20 @@
 """The routes that receive uploads, in one request or in several."""
 
 from dataclasses import dataclass
-from typing import Annotated
+from functools import partial
+from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.attempts import UploadRequest
-from petrel.metadata.rounds import get_limits
+from petrel.metadata.rounds.attempts import UploadRequest
+from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE, MAGIC_BY_MEDIA_TYPE
 from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller, confirm_token
@@ -22,7 +23,9 @@ from petrel.server.http.frontend.messages import ResumedContent
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import Header, route
-from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.server.http.upload_queue import UploadQueue
+from petrel.server.methods.uploads import ResumeRequest, UploadOutcome
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.messages import BodyDescription
 from petrel.server.upload.resumption import ResumeRouter
@@ -37,6 +40,11 @@ KeyHeader = Annotated[IdempotencyKey, Header(messages.IDEMPOTENCY_KEY_HEADER)]
 ProxySetHeader = Annotated[
     str, Header(messages.PROXY_SET_HEADER), "The `id` of the body's proxy set."
 ]
+ScoredSetHeader = Annotated[
+    str | None,
+    Header(messages.SCORED_SET_HEADER),
+    "The `id` of the set that the site scored; by default, or if unknown, its previous one.",
+]
 LengthHeader = Annotated[
     int, Meta(ge=1), Header(messages.UPLOAD_LENGTH_HEADER), "Bytes in the whole body."
 ]
@@ -44,6 +52,11 @@ PreviousUploadHeader = Annotated[
     str | None,
     Header(messages.PREVIOUS_UPLOAD_HEADER),
     "An ended upload of this body. A PATCH may then answer with an `offset` past its own bytes.",
+]
+QueueHeader = Annotated[
+    Literal["wait", "retry"],
+    Header(messages.QUEUE_HEADER),
+    "With `retry`, an overloaded node answers `upload_queued` instead of delaying its answer.",
 ]
 OffsetHeader = Annotated[
     int, Meta(ge=0), Header(messages.UPLOAD_OFFSET_HEADER), "The first byte's offset."
@@ -73,6 +86,8 @@ class UploadHandlers:
     gateway: Gateway
     resume_router: ResumeRouter
     keyring: Keyring
+    proxy_sets: ProxySets
+    queue: UploadQueue
 
     @route(
         "PUT",
@@ -89,10 +104,13 @@ class UploadHandlers:
         round: RoundNumber,
         key: KeyHeader,
         proxy_set_id: ProxySetHeader,
+        scored_set_id: ScoredSetHeader = None,
     ) -> web.Response:
         """Save predictions in one request. Every refusal but `outcome_unknown` saved nothing."""
         exchange, length = request[EXCHANGE], request.content_length
-        started = await self._start_upload(request, caller, round, key, proxy_set_id, length)
+        started = await self._start_upload(
+            request, caller, round, key, proxy_set_id, scored_set_id, length
+        )
         try:
             outcome = await exchange.frontend.receive_body(
                 exchange.head.request_id, started.progress.upload_id, self._get_idle_timeout()
@@ -107,6 +125,8 @@ class UploadHandlers:
         SITES,
         responses={200: RECEIPTS[200], 201: Content("The upload has started.", UploadProgress)},
         raw_headers=[REPR_DIGEST_HEADER, CONTENT_DIGEST_HEADER],
+        # A registration is conditional on the token and the round. Any other answer needs a read.
+        max_read_age_seconds=1,
     )
     async def create_upload(
         self,
@@ -117,11 +137,29 @@ class UploadHandlers:
         proxy_set_id: ProxySetHeader,
         length: LengthHeader,
         previous_id: PreviousUploadHeader = None,
+        scored_set_id: ScoredSetHeader = None,
+        queue_mode: QueueHeader = "wait",
     ) -> web.Response:
         """Start a resumable upload. `Content-Type` names the format of the whole body."""
-        started = await self._start_upload(
-            request, caller, round, key, proxy_set_id, length, previous_id
+        arguments = request, caller, round, key, proxy_set_id, scored_set_id, length, previous_id
+        start_upload = partial(self._start_upload, *arguments, may_defer=queue_mode == "retry")
+        confirm_caller = partial(
+            confirm_token, self.store, caller.token_sha256, self.store.started_read_count
         )
+        set_ids = filter(None, [proxy_set_id, scored_set_id])
+        is_open = get_newest_round(self.store.snapshot).number == round
+        if not (is_open and all(map(self.proxy_sets.find_set, set_ids))):
+            await confirm_caller()
+        try:
+            started = await start_upload()
+        except ApiError as error:
+            if error.code is not ErrorCode.UPLOAD_QUEUED:
+                await confirm_caller()
+            if not (is_open and error.code is ErrorCode.ROUND_CLOSED):
+                raise
+            started = await start_upload()  # A later round may have the key, under a new secret.
+        if started.receipt is not None:
+            await confirm_caller()
         return _create_outcome_response(started, 201)
 
     @route("GET", UPLOAD_PATH, SITES)
@@ -188,8 +226,10 @@ class UploadHandlers:
         round_number: int,
         key: str,
         proxy_set_id: str,
+        scored_set_id: str | None,
         length: int | None,
         previous_id: str | None = None,
+        may_defer: bool = False,
     ) -> UploadOutcome:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
         exchange, is_resumable = request[EXCHANGE], request.method == "POST"
@@ -198,9 +238,17 @@ class UploadHandlers:
         media_type = request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
         body = BodyDescription(media_type, length, sha256, proxy_set_id, is_resumable)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
-        upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
+        scored = self.proxy_sets.find_set(scored_set_id) if scored_set_id else None
+        number = scored.number if scored else None
+        upload = UploadRequest(
+            caller.name, caller.token_sha256, round_number, key, key_digests, number
+        )
+        user_agent = request.headers.get("User-Agent", "")
+        is_first_sdk = media_type == CODES_MEDIA_TYPE and user_agent.startswith("python-urllib3/")
+        queue_seconds = await self.queue.admit_upload(caller.name, may_defer)
+        queue_seconds += exchange.head.queue_seconds
         return await self.gateway.start_upload(
-            upload, body, exchange.writer, exchange.head.queue_seconds, previous_id
+            upload, body, exchange.writer, queue_seconds, previous_id, is_first_sdk
         )
 
     async def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:

@@ -65,12 +65,14 @@ class PublicConnection(asyncio.BufferedProtocol):
         self,
         registry: ConnectionRegistry,
         accepted: socket.socket,
+        source_host: str,
         queue_seconds: float,
         tls_context: ssl.SSLContext,
         http_protocol: asyncio.Protocol,
         oversized_head_response: bytes,
     ) -> None:
         self.expires_at = time.monotonic() + FIRST_REQUEST_TIMEOUT_SECONDS
+        self.source_host = source_host
         self.request_count = 0
         self.answered_at = time.monotonic()
         """Precedes the handshake or the last response, which a client awaits before it sends."""

@@ -1,7 +1,7 @@
 """Starting the TLS handshakes of a worker's sockets in turn, and closing expired connections.
 
-A socket that waits here is a bare descriptor, without TLS state. Its source address affects only
-the order, and no limit, because all sites may share one.
+A socket that waits here is a bare descriptor, without TLS state. Its source address decides only
+the order and the use of reserve slots, because all sites may share one.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from petrel.server.listener.registry import ConnectionRegistry
 
 # This size bounds the work of one event loop iteration.
 MAX_HANDSHAKE_BATCH_SIZE = 32
+MAX_SKIPPED_HOST_COUNT = 32
 HANDSHAKE_PAUSE_SECONDS = 0.01
 DELAY_REPORT_INTERVAL_SECONDS = 0.1
 
@@ -46,20 +47,26 @@ class WaitingSockets:
     def get_oldest_socket(self) -> AcceptedSocket:
         return next(iter(self._by_age))
 
-    def pop_socket(self) -> AcceptedSocket:
+    def pop_socket(self, admit_host: Callable[[str], bool]) -> AcceptedSocket | None:
+        """Skip the hosts that `admit_host` refuses. The next call continues after them."""
+        for _ in range(MAX_SKIPPED_HOST_COUNT):
+            if admit_host(host := self._select_next_host()):
+                del self._by_age[accepted := self._by_host[host].popleft()]
+                if not self._by_host[host]:
+                    del self._by_host[host]
+                return accepted
+        return None
+
+    def _select_next_host(self) -> str:
         self._is_round_robin = not self._is_round_robin
-        if self._is_round_robin:
-            self._by_host.move_to_end(host := next(iter(self._by_host)))
-        else:
-            host = self.get_oldest_socket().source_host
-        del self._by_age[accepted := self._by_host[host].popleft()]
-        if not self._by_host[host]:
-            del self._by_host[host]
-        return accepted
+        if not self._is_round_robin:
+            return self.get_oldest_socket().source_host
+        self._by_host.move_to_end(host := next(iter(self._by_host)))
+        return host
 
 
 class HandshakeQueue:
-    """`start_connection` takes over a socket and its wait.
+    """`start_connection` takes over a socket, with its source host and its wait.
 
     `report_delay` takes the wait of the oldest socket, for as long as any waits.
     """
@@ -67,7 +74,7 @@ class HandshakeQueue:
     def __init__(
         self,
         registry: ConnectionRegistry,
-        start_connection: Callable[[socket.socket, float], None],
+        start_connection: Callable[[socket.socket, str, float], None],
         report_delay: Callable[[float], None],
     ) -> None:
         self._registry = registry
@@ -101,19 +108,21 @@ class HandshakeQueue:
                     self._is_queued.clear()
                     break
                 self._report_oldest_wait()
-                if not self._registry.can_start_handshake():
+                if not (self._registry.has_handshake_time() and self._start_next_handshake()):
                     await asyncio.sleep(HANDSHAKE_PAUSE_SECONDS)
                     break
-                self._start_next_handshake()
             await asyncio.sleep(0)
 
-    def _start_next_handshake(self) -> None:
-        """An abandoned socket closes on return, when its descriptor loses its last reference."""
-        descriptor, queued_at, _ = self._queue.pop_socket()
+    def _start_next_handshake(self) -> bool:
+        """Return whether a socket had a slot. An abandoned one closes with its last reference."""
+        if (waiting := self._queue.pop_socket(self._registry.free_anonymous_slot)) is None:
+            return False
+        descriptor, queued_at, source_host = waiting
         if not is_abandoned(descriptor.fileno()):
             accepted = socket.socket(fileno=descriptor.detach())
             accepted.setblocking(False)
-            self._start_connection(accepted, time.monotonic() - queued_at)
+            self._start_connection(accepted, source_host, time.monotonic() - queued_at)
+        return True
 
     def _report_oldest_wait(self) -> None:
         now, queued_at = time.monotonic(), self._queue.get_oldest_socket().queued_at

@@ -1,6 +1,7 @@
 """The TLS connections of one worker, and which of them gives way when a bound is reached."""
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Protocol
 
@@ -16,6 +17,9 @@ HANDSHAKE_CPU_FRACTION = 0.15
 HANDSHAKE_BURST_SECONDS = 1.5
 # Each holds up to 128 KiB. If all stall, their eviction still admits 340 handshakes per second.
 MIN_ANONYMOUS_LIMIT = 1024
+# Beyond that limit, these slots admit the hosts that have few anonymous connections.
+ANONYMOUS_RESERVE_COUNT = 128
+MAX_RESERVE_COUNT_PER_HOST = 4
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
@@ -28,8 +32,10 @@ SHARED_BULK_COUNT = 16
 
 class Registered(Evictable, Protocol):
     expires_at: float
+    source_host: str
 
-    def abort(self) -> None: ...
+    def abort(self) -> None:
+        """Close the connection, and call `remove_connection` before returning."""
 
 
 class ConnectionRegistry:
@@ -41,6 +47,7 @@ class ConnectionRegistry:
         self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
         self._anonymous_since: dict[Registered, float] = {}
+        self._anonymous_host_counts = Counter[str]()
         self._authenticated = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_COUNT)
         self._bulk = FairPool[Registered](RESERVED_BULK_COUNT_PER_CLIENT, SHARED_BULK_COUNT)
 
@@ -55,7 +62,7 @@ class ConnectionRegistry:
     def remove_connection(self, connection: Registered) -> None:
         """Idempotent."""
         self.connections.discard(connection)
-        self._anonymous_since.pop(connection, None)
+        self._discard_anonymous(connection)
         self._authenticated.discard_member(connection)
         self._bulk.discard_member(connection)
 
@@ -67,11 +74,9 @@ class ConnectionRegistry:
             self.require_bulk_slot(connection, client)
         if client == ANONYMOUS:
             self._authenticated.discard_member(connection)
-            self._anonymous_since.setdefault(connection, time.monotonic())
-            if len(self._anonymous_since) > self._get_anonymous_limit():
-                next(iter(self._anonymous_since)).abort()
+            self._add_anonymous(connection)
         else:
-            self._anonymous_since.pop(connection, None)
+            self._discard_anonymous(connection)
             if evicted := self._authenticated.add_member(client, connection):
                 evicted.abort()
 
@@ -87,14 +92,19 @@ class ConnectionRegistry:
             self.require_bulk_slot(connection, client)
         return connection in self._bulk
 
-    def can_start_handshake(self) -> bool:
+    def has_handshake_time(self) -> bool:
         if not self.scheduler.loop_load.is_busy:
             # There is nothing to protect, and the deficit may be that of slow sites.
             self.handshake_time.charge(min(0, self.handshake_time.get_level()))
-        return self.handshake_time.get_level() >= 0 and (
-            len(self._anonymous_since) < self._get_anonymous_limit()
-            or self._find_stale_anonymous() is not None
-        )
+        return self.handshake_time.get_level() >= 0
+
+    def free_anonymous_slot(self, host: str) -> bool:
+        """Return whether `host` has a slot, after evicting stale connections as necessary."""
+        while not self._has_free_slot(host):
+            if (stale := self._find_stale_anonymous()) is None:
+                return False
+            stale.abort()
+        return True
 
     def evict_unused_connection(self) -> bool:
         """Abort one that serves no authenticated request; return whether there was any."""
@@ -111,6 +121,24 @@ class ConnectionRegistry:
         now = time.monotonic()
         for connection in [c for c in self.connections if c.expires_at < now]:
             connection.abort()
+
+    def _add_anonymous(self, connection: Registered) -> None:
+        if connection not in self._anonymous_since:
+            if not self._has_free_slot(connection.source_host):
+                next(iter(self._anonymous_since)).abort()
+            self._anonymous_since[connection] = time.monotonic()
+            self._anonymous_host_counts[connection.source_host] += 1
+
+    def _discard_anonymous(self, connection: Registered) -> None:
+        if self._anonymous_since.pop(connection, None) is not None:
+            self._anonymous_host_counts[host := connection.source_host] -= 1
+            if not self._anonymous_host_counts[host]:
+                del self._anonymous_host_counts[host]
+
+    def _has_free_slot(self, host: str) -> bool:
+        may_use_reserve = self._anonymous_host_counts[host] < MAX_RESERVE_COUNT_PER_HOST
+        limit = self._get_anonymous_limit() + ANONYMOUS_RESERVE_COUNT * may_use_reserve
+        return len(self._anonymous_since) < limit
 
     def _get_anonymous_limit(self) -> int:
         """All sites may connect at once, however slow their handshakes, and evict no other."""

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
 
+from petrel.rpc.reloading_context import ReloadingContext
+
 TLS_RECORD_BYTES = 2**14
 # A MemoryBIO keeps the largest size that it has ever had.
 MAX_BIO_BYTES = 4 * TLS_RECORD_BYTES
@@ -28,12 +30,15 @@ class TlsIdentity:
     key_path: Path
     group: str
 
-    def create_context(self) -> ssl.SSLContext:
+    def create_context(self) -> ReloadingContext:
         """Raises OSError for the files, and ValueError for the group."""
+        return ReloadingContext(self._load_context, self.certificate_path, self.key_path)
+
+    def _load_context(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         # The SDK resumes no session, and the tickets would lengthen every handshake.
         context.num_tickets = 0
-        context.load_cert_chain(self.certificate_path, self.key_path)
+        context.load_cert_chain(self.certificate_path, self.key_path, password="")
         if self.group:
             context.set_ecdh_curve(self.group)
         return context

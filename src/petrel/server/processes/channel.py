@@ -6,6 +6,7 @@ is safe because only the node and its own workers hold the ends of the socket pa
 
 import array
 import asyncio
+import copyreg
 import io
 import itertools
 import os
@@ -14,7 +15,7 @@ import socket
 import struct
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar, TypeVarTuple, cast
 
 import structlog
@@ -164,11 +165,16 @@ class Channel:
             return
         frame = io.BytesIO()
         frame.seek(FRAME_HEADER.size)
-        pickler = _Pickler(frame)
+        pickler, descriptors = pickle.Pickler(frame, pickle.HIGHEST_PROTOCOL), list[Descriptor]()
+        # Unlike `reducer_override`, a table costs no Python call for the other objects.
+        pickler.dispatch_table = copyreg.dispatch_table | {
+            Descriptor: partial(_reduce_descriptor, descriptors),
+            memoryview: _reduce_view,
+        }
         pickler.dump(message)
         content = frame.getbuffer()
         FRAME_HEADER.pack_into(content, 0, len(content))
-        self._output.append((content, pickler.descriptors))
+        self._output.append((content, descriptors))
         if len(self._output) == 1 and not self._send_output():
             self._loop.add_writer(self._socket.fileno(), self._resume_output)
 
@@ -216,11 +222,14 @@ class Channel:
         self._input += data
         self.received_byte_count += len(data)
         while not self.is_closed and (frame := self._pop_frame()) is not None:
-            handler, *args = _Unpickler(frame, self._input_descriptors).load()
+            if self._input_descriptors:
+                handler, *args = _Unpickler(frame, self._input_descriptors).load()
+            else:
+                handler, *args = pickle.loads(frame)
             handler(self, *args)
 
     def _pop_frame(self) -> bytes | None:
-        with suppress(struct.error):
+        if len(self._input) >= FRAME_HEADER.size:
             [size] = FRAME_HEADER.unpack_from(self._input)
             if len(self._input) >= size:
                 frame = bytes(memoryview(self._input)[FRAME_HEADER.size : size])
@@ -229,18 +238,13 @@ class Channel:
         return None
 
 
-class _Pickler(pickle.Pickler):
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self.descriptors: list[Descriptor] = []
+def _reduce_descriptor(descriptors: list[Descriptor], value: Descriptor) -> tuple[Any, ...]:
+    descriptors.append(value)
+    return _take_descriptor, ()
 
-    def reducer_override(self, value: object) -> Any:
-        if isinstance(value, Descriptor):
-            self.descriptors.append(value)
-            return _take_descriptor, ()
-        if isinstance(value, memoryview):
-            return memoryview, (pickle.PickleBuffer(value.toreadonly()),)
-        return NotImplemented
+
+def _reduce_view(value: memoryview) -> tuple[Any, ...]:
+    return memoryview, (pickle.PickleBuffer(value.toreadonly()),)
 
 
 class _Unpickler(pickle.Unpickler):

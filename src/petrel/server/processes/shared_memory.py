@@ -52,7 +52,7 @@ class SharedMemory:
 
 
 class SharedValue(Generic[Value]):
-    """An immutable argument of many tasks. It is pickled once, and loaded once in each worker."""
+    """An immutable argument of many jobs. It is pickled once, and loaded once in each worker."""
 
     def __init__(self, value: Value) -> None:
         content = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)

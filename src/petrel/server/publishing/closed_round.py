@@ -1,16 +1,17 @@
 """The inputs that the close of a round has fixed, and its encrypted site statistics."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+from operator import attrgetter
 
 import numpy as np
 
 from petrel.aggregation import RoundInputs, SiteStatistics
-from petrel.aggregation.inputs import COMPATIBLE_ALGORITHM_VERSIONS
+from petrel.aggregation.inputs import ALGORITHM_VERSION, COMPATIBLE_ALGORITHM_VERSIONS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.records import Round, SavedUpload
-from petrel.metadata.round_ordinals import get_round_ordinal
-from petrel.metadata.rounds import get_finding_keys
+from petrel.metadata.records import Closure, Round, SavedUpload
+from petrel.metadata.rounds.ordinals import get_round_ordinal
+from petrel.metadata.rounds.queries import get_finding_keys
 from petrel.protocol.errors import (
     ConflictError,
     IncompatibleError,
@@ -30,12 +31,33 @@ class ClosedRound:
     uploads: list[SavedUpload]
     inputs: RoundInputs
 
+    def has_inputs_of(self, other: "ClosedRound") -> bool:
+        """Return whether every finding has the same analysis in both, for one parent version."""
+        get_fields = attrgetter(
+            "proxy_set_number", "reference_labels_id", "algorithm_version", "code_table_version"
+        )
+        return (
+            get_fields(self.round) == get_fields(other.round)
+            and self.uploads == other.uploads
+            and all(
+                np.array_equal(getattr(self.inputs, field.name), getattr(other.inputs, field.name))
+                for field in fields(RoundInputs)
+            )
+        )
+
 
 def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> ClosedRound:
-    """Raises ApiError unless `snapshot` has the round's closure and this release can combine it."""
+    """`number` must be the active round. Raises ApiError if this release cannot combine it."""
     round_, closure = snapshot.get(records.ROUNDS, number), snapshot.get(records.CLOSURES, number)
     if round_ is None or closure is None:
         raise ConflictError(f"round {number} is not closed, or is archived")
+    return apply_closure(snapshot, round_, closure, keyring)
+
+
+def apply_closure(
+    snapshot: Snapshot, round_: Round, closure: Closure, keyring: Keyring
+) -> ClosedRound:
+    number = round_.number
     if (
         round_.algorithm_version not in COMPATIBLE_ALGORITHM_VERSIONS
         or round_.code_table_version not in VOTE_FORMATS
@@ -49,13 +71,20 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
     site_indices = [upload.site_index for upload in ordered]
-    masks = [closure.get_vote_mask(index) for index in site_indices]
-    bits = range(len(closure.fault_budgets))
-    may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
+    finding_count = len(closure.fault_budgets)
+    size = -(-finding_count // 8)
+    masks = b"".join(
+        closure.get_vote_mask(index).to_bytes(size, "little") for index in site_indices
+    )
+    rows = np.frombuffer(masks, np.uint8).reshape(-1, size)
+    may_vote = np.unpackbits(rows, axis=1, count=finding_count, bitorder="little").view(np.bool_)
     is_limited = np.zeros_like(may_vote)
     finding_keys = get_finding_keys(snapshot, round_)
     ordinal = get_round_ordinal(snapshot, number)
-    for group in unseal_groups(keyring, closure.sealed_exclusions, ordinal):
+    sealed = (
+        closure.sealed_group_limits if round_.is_published else snapshot.get(records.GROUP_LIMITS)
+    )
+    for group in unseal_groups(keyring, sealed, ordinal):
         is_member = np.isin(site_indices, group.site_indices)
         is_limited[is_member, finding_keys.index(group.finding_key)] = True
     inputs = RoundInputs(
@@ -68,6 +97,15 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
         [upload.image_share for upload in ordered],
     )
     return ClosedRound(round_, ordered, inputs)
+
+
+def require_algorithm_version(algorithm_version: int) -> None:
+    """Refuse a job of a coordinator with another rule, so that no version mixes two rules."""
+    if algorithm_version != ALGORITHM_VERSION:
+        raise IncompatibleError(
+            f"a job has algorithm_version {algorithm_version}; expected {ALGORITHM_VERSION}. "
+            "Install one release on every node"
+        )
 
 
 def get_statistics_purpose(round_number: int) -> str:

@@ -1,4 +1,4 @@
-"""The tasks by which compute workers turn a round's votes into analyses and teacher slices."""
+"""The jobs by which compute workers turn a round's votes into analyses and states."""
 
 from dataclasses import dataclass, replace
 
@@ -7,14 +7,14 @@ from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.collusion_scan import first_releases
 from petrel.aggregation.state import State
 from petrel.protocol.reference_labels import ReferenceLabels
-from petrel.protocol.vote_formats import VoteFormat
+from petrel.protocol.vote_formats import MigratedFourBitFormat, VoteFormat
 from petrel.protocol.votes import Rows
 from petrel.server.processes.shared_memory import SharedValue
-from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
+from petrel.server.publishing.capped_votes import withhold_capped_cells
 
 
 @dataclass(frozen=True)
-class FindingTask:
+class FindingJob:
     """`parent_cells` is the parent's state of the finding on the sampled images."""
 
     secret: bytes
@@ -36,39 +36,46 @@ class ShardInputs:
     noise_key: bytes
 
 
-def analyze_finding(sample: Rows, reference: Rows, task: FindingTask) -> bytes:
-    votes, levels = task.vote_format.read_sample(sample)
-    finding = aggregation.FindingSample(votes, task.parent_cells, levels)
-    if task.reference_labels:
-        positions, labels = task.reference_labels.select_finding(task.finding_index)
-        reference_votes = task.vote_format.read_sample(reference)[0].take(positions, axis=1)
+def analyze_finding(sample: Rows, reference: Rows, job: FindingJob) -> bytes:
+    votes, levels = job.vote_format.read_sample(sample)
+    finding = aggregation.FindingSample(votes, job.parent_cells, levels)
+    if job.reference_labels:
+        positions, labels = job.reference_labels.select_finding(job.finding_index)
+        reference_votes = job.vote_format.read_sample(reference)[0].take(positions, axis=1)
         finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
     return aggregation.analyze_finding(
-        task.secret, task.inputs, task.version, task.finding_index, finding
+        job.secret, job.inputs, job.version, job.finding_index, finding
     )
 
 
 def list_first_release_findings(
-    tile: Rows, shared_value: SharedValue[ShardInputs], parent_cells: State
+    tile: Rows, findings: range, shared_value: SharedValue[ShardInputs], parent_cells: State
 ) -> set[int]:
     shared = shared_value.load_value()
-    return first_releases.list_first_release_findings(
-        shared.inputs, shared.statistics, parent_cells, *shared.vote_format.read_tile(tile)
+    offsets = first_releases.list_first_release_findings(
+        shared.inputs.select_findings(findings),
+        shared.statistics.select_findings(findings),
+        parent_cells[:, findings],
+        *shared.vote_format.read_tile(tile),
     )
+    return {findings[offset] for offset in offsets}
 
 
-def compute_slice(
-    tile: Rows, shared_value: SharedValue[ShardInputs], first_image_index: int, parent_cells: State
-) -> TeacherSlice:
-    shared = shared_value.load_value()
+def combine_findings(
+    tile: Rows,
+    findings: range,
+    shared_value: SharedValue[ShardInputs],
+    first_image_index: int,
+    parent_cells: State,
+) -> State:
+    """Return the new state [image, finding of `findings`]."""
+    shared, parent = shared_value.load_value(), parent_cells[:, findings.start : findings.stop]
+    inputs, statistics = shared.inputs, shared.statistics
     votes, levels = shared.vote_format.read_tile(tile)
     state = aggregation.combine_shard(
-        shared.inputs,
-        shared.statistics,
-        shared.noise_key,
-        first_image_index,
-        votes,
-        parent_cells,
-        levels,
+        inputs, statistics, shared.noise_key, first_image_index, votes, parent, levels, findings[0]
     )
-    return encode_slice(state, parent_cells)
+    if isinstance(shared.vote_format, MigratedFourBitFormat) and levels is not None:
+        inputs, statistics = inputs.select_findings(findings), statistics.select_findings(findings)
+        state = withhold_capped_cells(inputs, statistics, votes, levels, parent, state)
+    return state

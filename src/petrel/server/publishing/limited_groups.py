@@ -11,13 +11,13 @@ from petrel.storage.encryption import Keyring
 
 PURPOSE = "exclusions"
 FORMAT_VERSION: Final = 4
-# A closure has this value in base64 and 740 kB of rosters at most; etcd accepts 1.5 MiB. It holds
-# 300 groups out of 10,000 sites.
-MAX_ENCODED_BYTES = 384 * 2**10
+# A closure has this value in base64 and 1.5 MB of rosters at most; etcd accepts 3 MiB. It holds
+# 300 groups out of 20,000 sites.
+MAX_ENCODED_BYTES = 768 * 2**10
 
 
 class LimitedGroup(NamedTuple):
-    """The sites' joint pull on the finding is limited up to and including `last_round`."""
+    """The sites' joint residual sum on the finding is limited up to and including `last_round`."""
 
     last_round: int
     """An ordinal of `metadata.round_ordinals`, so that skipped numbers shorten no limit."""

@@ -9,12 +9,12 @@ from functools import partial
 
 import numpy as np
 
-from petrel.aggregation.state import State, convert_version_2_state, estimate_state
+from petrel.aggregation.state import STATE_DTYPE, State, convert_version_2_state, estimate_state
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.publication import get_first_kept_version, get_latest_teacher
 from petrel.metadata.records import ProxySet, Version
-from petrel.metadata.rounds import list_rounds
+from petrel.metadata.rounds.queries import list_rounds
+from petrel.metadata.teachers.publication import get_first_kept_version, get_latest_teacher
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.archive import Archive
@@ -24,7 +24,7 @@ from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import SingleFlight, run_on_cpu, run_on_disk
 from petrel.server.node_load import NodeLoad
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
+from petrel.server.publishing.teacher_slices import decode_state
 from petrel.storage.blob_store import BlobKind, BlobName, BlobWriter
 
 
@@ -39,7 +39,7 @@ class ParentState:
 
 
 class ParentStateCache:
-    """Keeps one state, 2 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
+    """Keeps one state, 4 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
 
     def __init__(
         self,
@@ -121,7 +121,7 @@ class ParentStateCache:
         return await run_on_cpu(_estimate_state, codes, patch)
 
     async def _decode_cells(self, blobs: Mapping[BlobKind, BlobName], residuals: BlobName) -> State:
-        """No copy outlives its use, so this needs under 4 bytes per cell."""
+        """No copy outlives its use, so this needs under 6 bytes per cell."""
         read = self._blobs.read_range
         all_codes = await run_on_cpu(np.copy, np.frombuffer(await read(blobs["codes"]), np.uint8))
         await run_on_cpu(apply_patch, all_codes, await read(blobs["provisional"]))
@@ -158,7 +158,7 @@ class ParentStateCache:
             state = replace(await self._read_ancestor_state(version, proxy_set), is_converted=True)
             self._states = {_get_key(version, proxy_set): state}
             return state
-        if any(map(self._blobs.is_lost, [name, teacher_blobs.get("provisional", name)])):
+        if has_lost_state(version, self._blobs):
             cells = await self._estimate_cells(version)
         elif name.kind == "state":
             cells = await run_on_cpu(_convert_state, await self._blobs.read_range(name))
@@ -177,6 +177,13 @@ class ParentStateCache:
         return ParentState(cells, sha256, version.manifest.proxy_set != proxy_set.id)
 
 
+def has_lost_state(version: Version, blobs: ReplicatedBlobs) -> bool:
+    """Return whether the state of `version` is lost, so that cells may repeat a first release."""
+    teacher_blobs = get_teacher_blobs(version.manifest)
+    names = get_state_name(version), teacher_blobs["codes"], teacher_blobs.get("provisional")
+    return any(blobs.is_lost(name) for name in names if name)
+
+
 def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:
     manifest = version.manifest
     digests = (version.state_sha256, manifest.codes_sha256, manifest.provisional_sha256)
@@ -185,7 +192,7 @@ def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:
 
 def _convert_state(content: bytes) -> State:
     """Convert in blocks, because the conversion needs 20 bytes per cell."""
-    blocks = np.array_split(np.frombuffer(content, STATE_DTYPE), len(content) // 2**20 + 1)
+    blocks = np.array_split(np.frombuffer(content, "<u2"), len(content) // 2**20 + 1)
     return np.concatenate(list(map(convert_version_2_state, blocks)))
 
 

@@ -1,22 +1,29 @@
 """A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
-import time
-from collections.abc import Callable, Coroutine
+import asyncio
+from collections.abc import Callable
 from datetime import datetime
-from typing import Any
 
 import msgspec
+import numpy as np
 import structlog
 
-from petrel import aggregation
 from petrel.aggregation import SiteStatistics
+from petrel.aggregation.collusion_scan.first_releases import select_candidate_cells
 from petrel.aggregation.collusion_scan.scan import get_max_limited_counts
 from petrel.aggregation.inputs import ALGORITHM_VERSION
+from petrel.aggregation.state import State, select_least_released_cells
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import high_water_marks, publication, records
-from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata import records
+from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.metadata.records import Version
+from petrel.metadata.recovery import high_water_marks
+from petrel.metadata.teachers import publication
+from petrel.metadata.teachers.collusion_scans import (
+    is_scan_pending,
+    list_unscanned_rounds,
+)
 from petrel.placement.membership import Membership
 from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.errors import NotDurableError
@@ -24,36 +31,35 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
-from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import NodeConfig
-from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
-from petrel.server.publishing.closed_round import get_statistics_purpose
+from petrel.server.methods.publishing import (
+    ANALYZE_FINDING,
+    COMBINE_SHARD,
+    DISCARD_TEACHER,
+    LIST_FIRST_RELEASE_FINDINGS,
+    SYNC_TEACHER,
+    AnalysisRequest,
+    AnalysisSource,
+    BuildKey,
+    FirstReleaseRequest,
+    ShardRequest,
+    SyncOutcome,
+    TeacherDigests,
+)
+from petrel.server.publishing.dispatch import dispatch_findings, dispatch_shards
+from petrel.server.publishing.parent_state import ParentStateCache, has_lost_state
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
-from petrel.server.publishing.task_scheduler import dispatch_tasks
+from petrel.server.publishing.statistics_exchange import StatisticsExchange
 from petrel.server.publishing.teacher_assembly import describe_files
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
-from petrel.storage.encryption import Keyring
+from petrel.server.stage_timer import StageTimer
 
 MAX_SYNC_ATTEMPTS = 3
 
 logger = structlog.get_logger()
-
-
-class StageTimer:
-    def __init__(self) -> None:
-        self._started_at = self._stage_started_at = time.monotonic()
-        self._seconds: dict[str, float] = {}
-
-    def end_stage(self, name: str) -> None:
-        now = time.monotonic()
-        self._seconds[name] = self._seconds.get(name, 0) + now - self._stage_started_at
-        self._stage_started_at = now
-
-    def get_log_fields(self) -> dict[str, float]:
-        seconds = self._seconds | {"total": time.monotonic() - self._started_at}
-        return {f"{name}_seconds": round(value, 3) for name, value in seconds.items()}
 
 
 class Publisher:
@@ -64,7 +70,8 @@ class Publisher:
         store: MetadataStore,
         workspaces: Workspaces,
         blobs: ReplicatedBlobs,
-        keyring: Keyring,
+        parents: ParentStateCache,
+        statistics: StatisticsExchange,
         keys: ClusterKeys,
         scanner: ScanCoordinator,
         get_time: Callable[[], datetime],
@@ -74,7 +81,8 @@ class Publisher:
         self._store = store
         self._workspaces = workspaces
         self._blobs = blobs
-        self._keyring = keyring
+        self._parents = parents
+        self._statistics = statistics
         self._keys = keys
         self._scanner = scanner
         self._get_time = get_time
@@ -88,12 +96,14 @@ class Publisher:
         parent_version = parent.version if parent else 0
         statistics_sha256 = snapshot.get(records.STATISTICS, number)
         workspace = await self._workspaces.open_workspace(number)
+        timer.end_stage("inputs")
         if statistics_sha256 is None:
             statistics_sha256 = await self._record_statistics(workspace, parent_version, timer)
             timer.end_stage("statistics_commit")
-        key = BuildKey(number, parent_version, statistics_sha256)
+        key = BuildKey(number, parent_version, statistics_sha256, ALGORITHM_VERSION)
         digests, acknowledgements = await self._build_teacher(workspace, key, timer)
-        manifest = self._create_manifest(workspace, parent, digests)
+        is_state_lost = latest is not None and has_lost_state(latest, self._blobs)
+        manifest = self._create_manifest(workspace, parent, digests, is_state_lost)
         version = Version(
             msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest))),
             digests.files["residuals"],
@@ -112,79 +122,102 @@ class Publisher:
     ) -> str:
         """Fix the only floating-point results of the round before any shard uses them."""
         number = workspace.closed.round.number
-        statistics = await self._collect_statistics(workspace, parent_version, {})
+        (sources, analyses), least_released = await asyncio.gather(
+            self._collect_analyses(workspace, parent_version, {}),
+            self._select_least_released_cells(workspace, parent_version),
+        )
         timer.end_stage("statistics")
-        sha256, acknowledgements = await self._replicate_statistics(number, statistics)
-        timer.end_stage("statistics_commit")
-        key = BuildKey(number, parent_version, sha256)
-        findings = await self._list_first_release_findings(workspace, key, statistics)
+        statistics, sha256, acknowledgements = await self._statistics.distribute_statistics(
+            workspace, sources, analyses
+        )
+        timer.end_stage("statistics_distribution")
+        key = BuildKey(number, parent_version, sha256, ALGORITHM_VERSION)
+        findings = await self._list_first_release_findings(
+            workspace, key, statistics, least_released
+        )
         timer.end_stage("first_releases")
-        if findings:
-            limited_sites = await self._scanner.scan_closed_round(number, sha256, findings)
+        scan = None
+        if findings and is_scan_pending(self._store.snapshot, number):
+            limited_sites, scan = await self._scanner.scan_closed_round(
+                workspace.closed.round, sha256, findings
+            )
+            timer.end_stage("scan")
             if any(limited_sites.values()):
-                statistics = await self._collect_statistics(
+                sources, analyses = await self._collect_analyses(
                     workspace, parent_version, limited_sites
                 )
+                timer.end_stage("statistics")
             # A node may have changed its epoch during the scan.
-            sha256, acknowledgements = await self._replicate_statistics(number, statistics)
-            timer.end_stage("scan")
+            _, sha256, acknowledgements = await self._statistics.distribute_statistics(
+                workspace, sources, analyses
+            )
+            timer.end_stage("statistics_distribution")
         return await self._store.run_transaction(
-            publication.record_statistics, number, parent_version, sha256, acknowledgements
+            publication.record_statistics, number, parent_version, sha256, acknowledgements, scan
         )
 
-    async def _collect_statistics(
+    async def _collect_analyses(
         self,
         workspace: RoundWorkspace,
         parent_version: int,
         limited_sites: dict[int, tuple[int, ...]],
-    ) -> SiteStatistics:
+    ) -> tuple[list[AnalysisSource], list[bytes]]:
         """`limited_sites` has site indices by finding index. Nodes cache each analysis."""
         number, peers = workspace.closed.round.number, self._peers
         findings = range(workspace.plan.geometry.finding_count)
-        encrypted = await dispatch_tasks(
-            findings,
-            peers.list_operational_nodes(),
-            workspace.finding_placement,
-            len(findings),
-            lambda node, i: peers.call(
-                node,
-                methods.ANALYZE_FINDING,
-                methods.AnalysisRequest(number, parent_version, i, limited_sites.get(i, ())),
-            ),
-            has_inputs=lambda node, index: True,  # Every holder has the sample.
+
+        async def analyze_finding(node_index: int, index: int) -> tuple[AnalysisSource, bytes]:
+            limited = limited_sites.get(index, ())
+            request = AnalysisRequest(number, parent_version, ALGORITHM_VERSION, index, limited)
+            analysis = await peers.call(node_index, ANALYZE_FINDING, request)
+            return AnalysisSource(node_index, request), analysis
+
+        nodes = peers.list_operational_nodes()
+        results = await dispatch_findings(
+            nodes, workspace, findings, len(findings), analyze_finding
         )
-        purpose = get_statistics_purpose(number)
-        analyses = [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
-        return aggregation.merge_analyses(workspace.closed.inputs, analyses)
+        return [results[i][0] for i in findings], [results[i][1] for i in findings]
+
+    async def _select_least_released_cells(
+        self, workspace: RoundWorkspace, parent_version: int
+    ) -> State:
+        """Return [shard, finding] of the parent's state."""
+        geometry, proxy_set = workspace.plan.geometry, workspace.plan.proxy_set
+        parent = await self._parents.load_state(parent_version, proxy_set.number)
+        return await run_on_cpu(
+            select_least_released_cells, parent.cells, geometry.shard_image_count
+        )
 
     async def _list_first_release_findings(
-        self, workspace: RoundWorkspace, key: BuildKey, statistics: SiteStatistics
+        self,
+        workspace: RoundWorkspace,
+        key: BuildKey,
+        statistics: SiteStatistics,
+        least_released: State,
     ) -> frozenset[int]:
         """Return the findings that can be scanned, and that have a first release in any shard."""
-        findings = frozenset(get_max_limited_counts(workspace.closed.inputs, statistics))
+        inputs = workspace.closed.inputs
+        is_candidate = select_candidate_cells(inputs, statistics, least_released)
+        findings = frozenset(np.flatnonzero(is_candidate.any(axis=0)).tolist())
+        findings &= get_max_limited_counts(inputs, statistics).keys() if findings else set()
         remaining = set(findings)
 
+        def list_candidate_shards() -> list[int]:
+            return np.flatnonzero(is_candidate[:, list(remaining)].any(axis=1)).tolist()
+
         async def check_shard(node_index: int, shard_index: int) -> None:
-            if remaining:
-                request = methods.FirstReleaseRequest(key, shard_index, frozenset(remaining))
+            if is_candidate[shard_index, list(remaining)].any():
+                request = FirstReleaseRequest(key, shard_index)
                 remaining.difference_update(
-                    await self._peers.call(node_index, methods.LIST_FIRST_RELEASE_FINDINGS, request)
+                    await self._peers.call(node_index, LIST_FIRST_RELEASE_FINDINGS, request)
                 )
 
-        if findings:
-            shards = set(range(workspace.plan.geometry.shard_count))
-            await self._dispatch_shards(workspace, shards, check_shard)
-        return findings - remaining
-
-    async def _replicate_statistics(
-        self, number: int, statistics: SiteStatistics
-    ) -> tuple[str, Acknowledgements]:
-        content = self._keyring.seal(get_statistics_purpose(number), statistics.to_bytes())
-        membership = (await self._workspaces.open_workspace(number)).closed.round.membership
-        name, acknowledgements = await self._blobs.replicate_blob(
-            "statistics", number, content, membership
-        )
-        return name.sha256, acknowledgements
+        # One shard normally decides every finding of a first version.
+        for shard_count in (1, None):
+            if shards := list_candidate_shards()[:shard_count]:
+                nodes = self._peers.list_operational_nodes()
+                await dispatch_shards(self._peers, nodes, workspace, shards, check_shard)
+        return frozenset(findings - remaining)
 
     async def _build_teacher(
         self, workspace: RoundWorkspace, key: BuildKey, timer: StageTimer
@@ -202,10 +235,8 @@ class Publisher:
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
             if sum(outcome.digests is not None for outcome in outcomes.values()) >= copy_count:
                 # Two nodes that compute one shard may have different Zstandard releases.
-                discards = FanOut(
-                    {i: peers.call(i, methods.DISCARD_TEACHER, key) for i in outcomes}
-                )
-                await discards.wait_for_all(methods.DISCARD_TEACHER.timeout_seconds)
+                discards = FanOut({i: peers.call(i, DISCARD_TEACHER, key) for i in outcomes})
+                await discards.wait_for_all(DISCARD_TEACHER.timeout_seconds)
                 break
             shards = {shard for outcome in outcomes.values() for shard in outcome.missing_shards}
         raise NotDurableError(
@@ -215,46 +246,38 @@ class Publisher:
     async def _combine_shards(
         self, workspace: RoundWorkspace, key: BuildKey, shards: set[int], should_resend: bool
     ) -> None:
-        await self._dispatch_shards(
+        await dispatch_shards(
+            self._peers,
+            self._peers.list_operational_nodes(),
             workspace,
             shards,
             lambda node, index: self._peers.call(
-                node, methods.COMBINE_SHARD, methods.ShardRequest(key, index, should_resend)
+                node, COMBINE_SHARD, ShardRequest(key, index, should_resend)
             ),
-        )
-
-    async def _dispatch_shards(
-        self,
-        workspace: RoundWorkspace,
-        shards: set[int],
-        run_task: Callable[[int, int], Coroutine[Any, Any, object]],
-    ) -> None:
-        number, nodes = workspace.closed.round.number, self._peers.list_operational_nodes()
-        cached = FanOut({i: self._peers.call(i, methods.LIST_CACHED_SHARDS, number) for i in nodes})
-        await dispatch_tasks(
-            shards,
-            nodes,
-            workspace.plan.placement,
-            workspace.concurrent_shard_count,
-            run_task,
-            has_inputs=lambda node, index: index in cached.results.get(node, ()),
         )
 
     async def _sync_teacher(self, key: BuildKey, membership: Membership) -> dict[int, SyncOutcome]:
         nodes = sorted(membership.select_members(self._peers.list_operational_nodes()))
-        syncs = FanOut({i: self._peers.call(i, methods.SYNC_TEACHER, key) for i in nodes})
+        syncs = FanOut({i: self._peers.call(i, SYNC_TEACHER, key) for i in nodes})
         await syncs.wait_until(
             lambda: find_agreement(syncs.results, membership.copy_count) is not None
         )
         return syncs.results
 
     def _create_manifest(
-        self, workspace: RoundWorkspace, parent: Manifest | None, digests: TeacherDigests
+        self,
+        workspace: RoundWorkspace,
+        parent: Manifest | None,
+        digests: TeacherDigests,
+        is_state_lost: bool,
     ) -> Manifest:
         closed, inputs = workspace.closed, workspace.closed.inputs
         snapshot = self._store.snapshot
         privacy = describe_privacy(
-            inputs.settings, parent.version + 1 if parent else 1, parent.privacy if parent else None
+            inputs.settings,
+            parent.version + 1 if parent else 1,
+            parent.privacy if parent else None,
+            is_state_lost,
         )
         return Manifest(
             cluster_id=self._config.cluster_id,
@@ -265,8 +288,10 @@ class Publisher:
             parent_signature=parent.signature if parent else None,
             published_at=self._get_time(),
             privacy_settings=get_privacy_settings(closed.round.settings),
+            history_id=high_water_marks.get_history_id(snapshot),
             algorithm_version=ALGORITHM_VERSION,
             retractions=parent.retractions if parent else [],
+            unscanned_rounds=list_unscanned_rounds(snapshot, closed.round.number),
             **describe_files(digests, workspace.plan.proxy_set),
         )
 

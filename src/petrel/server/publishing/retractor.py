@@ -6,11 +6,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation.state import has_later_first_release
+from petrel.aggregation.state import STATE_DTYPE, has_later_first_release
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import high_water_marks
-from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata import records
+from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.metadata.records import Version
+from petrel.metadata.recovery import high_water_marks
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
@@ -19,10 +20,10 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.retractions import find_restored_version
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
-from petrel.server.methods import TeacherDigests
-from petrel.server.publishing.parent_state import ParentState, ParentStateCache
+from petrel.server.methods.publishing import TeacherDigests
+from petrel.server.publishing.parent_state import ParentState, ParentStateCache, has_lost_state
 from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
-from petrel.server.publishing.teacher_slices import STATE_DTYPE, encode_slice
+from petrel.server.publishing.teacher_slices import encode_slice
 from petrel.storage.blob_store import BlobName, BlobWriter
 
 SECTION_CELL_COUNT = 2**18
@@ -53,6 +54,8 @@ class Retractor:
             state_file, parent, latest.round
         )
         acknowledgements = await self._blobs.distribute_blobs(names)
+        if latest_version := snapshot.get(records.VERSIONS, latest.version):
+            repeats_first_releases |= has_lost_state(latest_version, self._blobs)
         privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
         restored_number = state_number = restored.manifest.version if restored else None
         if restored and restored.manifest.version >= first_version:
@@ -66,9 +69,11 @@ class Retractor:
             parent_signature=latest.signature,
             privacy=high_water_marks.add_lost_privacy(snapshot, privacy, latest),
             published_at=now,
+            history_id=high_water_marks.get_history_id(snapshot),
             privacy_settings=source.privacy_settings,
             algorithm_version=source.algorithm_version,
             retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
+            unscanned_rounds=source.unscanned_rounds if restored else [],
             **describe_files(digests, proxy_set),
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))

@@ -1,83 +1,106 @@
 """The collusion scan of a round: before its uploads are deleted, and before any first release."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine
+import hashlib
+from collections.abc import Awaitable, Callable, Set
 from dataclasses import dataclass, field
-from datetime import datetime, timedelta
+from math import ceil
 from typing import Any
 
 import structlog
 from prometheus_client import Counter, disable_created_metrics
 
-from petrel.aggregation.collusion_scan import FoundGroup
-from petrel.aggregation.collusion_scan.selection import get_max_image_count
+from petrel.aggregation.collusion_scan import FindingScan, FoundGroup
+from petrel.aggregation.collusion_scan.selection import MAX_SEARCHED_VOTE_COUNT, get_max_image_count
+from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import publication, records
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.metadata.round_ordinals import get_round_ordinal
-from petrel.metadata.rounds import get_finding_keys, list_rounds
-from petrel.protocol.errors import ApiError, PostponedError
+from petrel.metadata.rounds.ordinals import get_round_ordinal
+from petrel.metadata.rounds.queries import get_finding_keys
+from petrel.metadata.teachers import collusion_scans
+from petrel.protocol.errors import ApiError, ConflictError, PostponedError, UnavailableError
 from petrel.rpc.peers import Peers
-from petrel.server import methods
-from petrel.server.methods import ScanKey, ScanTask, SearchTask, SelectionTask
+from petrel.rpc.tasks import spawn_task, translate_defects
+from petrel.server.methods.collusion_scan import (
+    FIT_SCAN_MODEL,
+    SEARCH_GROUPS,
+    SELECT_IMAGES,
+    ModelSource,
+    ScanJob,
+    ScanKey,
+    SearchJob,
+    SelectionJob,
+)
 from petrel.server.node_load import NodeLoad
-from petrel.server.publishing.limited_groups import LimitedGroup, add_groups, build_site_mask
+from petrel.server.publishing.dispatch import Job, dispatch_findings, dispatch_shards
+from petrel.server.publishing.limited_groups import (
+    LimitedGroup,
+    add_groups,
+    build_site_mask,
+    seal_groups,
+    unseal_groups,
+)
 from petrel.server.publishing.scan_worker import ScanWorker
-from petrel.server.publishing.task_scheduler import dispatch_tasks
 from petrel.server.publishing.workspace import RoundWorkspace
+from petrel.server.stage_timer import StageTimer
 from petrel.storage.encryption import Keyring
 
 TIMEOUT_SECONDS = 300
+"""An attempt fails after a period of this length in which no job finishes."""
 RETRY_DELAY_SECONDS = 1
-MAX_FAILURE_COUNT = 3
-MAX_LAG_ROUND_COUNT = 8
-SELECTION_BYTES_PER_VOTE, SEARCH_BYTES_PER_VOTE = 2, 40
-"""A node's peak memory for each selected vote of a finding, while it selects and searches."""
-MAX_POSTPONEMENT = timedelta(minutes=5)
-"""From the publication. A scan that has to yield after it is skipped, which frees the uploads."""
+ALERT_FAILURE_COUNT = 3
+SEARCH_BYTES_PER_VOTE = 45
+"""The peak memory of a finding's search, for each searched vote."""
 
 disable_created_metrics()  # type: ignore[no-untyped-call]
 SCANS = Counter("petrel_collusion_scans", "Collusion scans that this node led.", ["outcome"])
-for _outcome in ("completed", "postponed", "timed_out", "failed", "skipped"):
+for _outcome in ("completed", "postponed", "timed_out", "failed"):
     SCANS.labels(_outcome)
 
 logger = structlog.get_logger()
 
 
-def list_skipped_rounds(pending_numbers: list[int]) -> list[int]:
-    """Return those of the ascending `pending_numbers` whose uploads are not worth keeping.
-
-    When rounds outpace scans, the oldest scan may finish, and the newest round is next.
-    """
-    return [
-        number
-        for index, number in enumerate(pending_numbers[:-1])
-        if index > 0 or pending_numbers[-1] - number > MAX_LAG_ROUND_COUNT
-    ]
-
-
-def is_overdue(round_: Round, now: datetime) -> bool:
-    return round_.published_at is not None and now - round_.published_at > MAX_POSTPONEMENT
-
-
-def _count_fitting_findings(workspace: RoundWorkspace, bytes_per_vote: int) -> int:
+def _count_fitting_searches(workspace: RoundWorkspace) -> int:
     site_count = len(workspace.closed.uploads)
-    finding_bytes = bytes_per_vote * site_count * get_max_image_count(site_count)
-    return max(1, workspace.budget.tile_bytes // finding_bytes)
+    vote_count = min(site_count * get_max_image_count(site_count), MAX_SEARCHED_VOTE_COUNT)
+    return max(1, workspace.budget.tile_bytes // (SEARCH_BYTES_PER_VOTE * vote_count))
+
+
+def _split_findings(workspace: RoundWorkspace, scans: dict[int, FindingScan]) -> list[list[int]]:
+    """Return batches of finding indices whose unmerged selections fit in an owner's memory."""
+    shard_count = workspace.plan.geometry.shard_count
+    own_shard_count = ceil(shard_count / workspace.plan.placement.membership.node_count)
+    batches: list[list[int]] = []
+    free_bytes = 0
+    for index, scan in sorted(scans.items()):
+        site_count = len(scan.rows)
+        image_count = own_shard_count * get_max_image_count(site_count, 1 / shard_count)
+        size = site_count * min(image_count, 2 * get_max_image_count(site_count))
+        if size > free_bytes:
+            batches.append([])
+            free_bytes = workspace.budget.tile_bytes
+        batches[-1].append(index)
+        free_bytes -= size
+    return batches
 
 
 @dataclass
 class _Progress:
     """The dictionaries are by finding index."""
 
-    round_number: int
+    key: ScanKey
     failure_count: int = 0
-    models: dict[int, bytes] = field(default_factory=dict)
+    finished_job_count: int = 0
+    failed_nodes: set[int] = field(default_factory=set)
+    """Their selections could not be read, so the next attempts use other nodes."""
+    models: dict[int, tuple[ModelSource, bytes]] = field(default_factory=dict)
     groups: dict[int, list[FoundGroup]] = field(default_factory=dict)
 
 
 class ScanCoordinator:
-    """A round stays pending until its scan completes, or is counted and logged as skipped."""
+    """A round stays pending until its scan completes, or an operator skips it."""
 
     def __init__(
         self,
@@ -87,152 +110,176 @@ class ScanCoordinator:
         keyring: Keyring,
         check_uploads: Callable[[int], Awaitable[None]],
         load: NodeLoad,
-        get_time: Callable[[], datetime],
     ) -> None:
         """`check_uploads` is the last reader of a round whose scan was not skipped."""
         self._check_uploads = check_uploads
         self._load = load
-        self._get_time = get_time
         self._peers = peers
         self._store = store
         self._worker = worker
         self._keyring = keyring
-        self._progress = _Progress(0)
+        self._progress: _Progress | None = None
 
-    async def scan_pending_rounds(self) -> None:
-        """Raises ApiError if a result cannot be recorded."""
-        pending = {
-            round_.number: round_
-            for round_ in list_rounds(self._store.snapshot)
-            if round_.awaits_scan
-        }
-        for number, round_ in list(pending.items()):
-            if not round_.settings.aggregation.enable_audit:
-                await self._finish_scan(pending.pop(number).number, [])
-        numbers = {get_round_ordinal(self._store.snapshot, number): number for number in pending}
-        for ordinal in list_skipped_rounds(list(numbers)):
-            await self._skip_round(pending.pop(numbers[ordinal]).number, "rounds outpace scans")
-        for round_ in pending.values():
-            if self._load.is_busy and is_overdue(round_, self._get_time()):
-                await self._skip_round(round_.number, "postponed for too long")
-            elif self._load.is_publishing or not await self._attempt_scan(round_):
+    async def scan_published_round(self) -> None:
+        """Make one attempt at the pending scan, if it is due. Raises ApiError."""
+        snapshot, load = self._store.snapshot, self._load
+        round_ = collusion_scans.find_active_round(snapshot)
+        if round_ is None or not round_.awaits_scan:
+            return
+        number, found = round_.number, []
+        ordinal = get_round_ordinal(snapshot, number)
+        if is_enabled := round_.settings.aggregation.enable_audit:
+            if load.estimate_download_seconds() and not load.is_scan_urgent:
                 return
+            findings = set(range(len(get_finding_keys(snapshot, round_))))
+            earlier = snapshot.get(records.FIRST_RELEASE_SCAN)
+            if earlier and earlier.round_number == number:
+                findings.difference_update(earlier.finding_indices)
+                found = unseal_groups(self._keyring, earlier.sealed_groups, ordinal)
+            try:
+                groups = await self._attempt_scan(ScanKey(number, ALGORITHM_VERSION), findings)
+            except PostponedError:
+                SCANS.labels("postponed").inc()
+                return
+            found += _describe_limits(snapshot, round_, groups)
+        await self._check_uploads(number)
+        previous = snapshot.get(records.GROUP_LIMITS)
+        sealed = add_groups(self._keyring, previous, ordinal, found)
+        await self._store.run_transaction(collusion_scans.finish_scan, number, previous, sealed)
+        SCANS.labels("completed").inc(is_enabled)
+        await self._store.read_snapshot()
 
     async def scan_closed_round(
-        self, number: int, statistics_sha256: str, findings: frozenset[int]
-    ) -> dict[int, tuple[int, ...]]:
-        """Return, by finding index, the indices of the sites to limit in the round's own version.
+        self, round_: Round, statistics_sha256: str, findings: Set[int]
+    ) -> tuple[dict[int, tuple[int, ...]], records.FirstReleaseScan]:
+        """Return the site indices to limit by finding index, and their record. Raises ApiError.
 
-        A first release has no step that limits an attack. If the scan keeps failing, the version
-        is published without it. The groups are recorded after the publication, as in other rounds.
+        A first release has no step that limits an attack, so its own version has these limits.
         """
-        progress = _Progress(number)
-        while progress.failure_count < MAX_FAILURE_COUNT:
-            if await self._run_scan(ScanKey(number, statistics_sha256), progress, findings):
-                break
-        self._progress = _Progress(number, groups=progress.groups)
-        return {
-            finding_index: tuple(index for group in groups for index in group.site_indices)
-            for finding_index, groups in progress.groups.items()
+        key = ScanKey(round_.number, ALGORITHM_VERSION, statistics_sha256)
+        groups = await self._attempt_scan(key, findings)
+        sealed = seal_groups(self._keyring, _describe_limits(self._store.snapshot, round_, groups))
+        limited_sites = {
+            finding_index: tuple(index for group in found for index in group.site_indices)
+            for finding_index, found in groups.items()
         }
+        return limited_sites, records.FirstReleaseScan(round_.number, sorted(findings), sealed)
 
-    async def _attempt_scan(self, round_: Round) -> bool:
-        """Return whether the scan has completed."""
-        if self._progress.round_number != round_.number:
-            self._progress = _Progress(round_.number)
-        progress = self._progress
-        await self._load.wait_for_downloads()
-        if has_completed := await self._run_scan(ScanKey(round_.number), progress):
-            keys = get_finding_keys(self._store.snapshot, round_)
-            ordinal = get_round_ordinal(self._store.snapshot, round_.number)
-            last_round = ordinal + round_.settings.aggregation.exclusion_round_count
-            found = [
-                LimitedGroup(last_round, keys[index], build_site_mask(site_indices), image_count)
-                for index, groups in progress.groups.items()
-                for site_indices, image_count in groups
-            ]
-            await self._finish_scan(round_.number, found)
-            SCANS.labels("completed").inc()
-        elif progress.failure_count >= MAX_FAILURE_COUNT:
-            await self._skip_round(round_.number, f"{MAX_FAILURE_COUNT} attempts failed")
-        return has_completed
+    async def _attempt_scan(self, key: ScanKey, findings: Set[int]) -> dict[int, list[FoundGroup]]:
+        """Continue from the last attempt; return the groups by finding index. Raises ApiError."""
+        if self._progress is None or self._progress.key != key:
+            self._progress = _Progress(key)
+        progress, store, number = self._progress, self._store, key.round_number
 
-    async def _run_scan(
-        self, key: ScanKey, progress: _Progress, selected_findings: frozenset[int] | None = None
-    ) -> bool:
-        """Return whether the scan has completed. Count and log the outcome if it has not."""
+        def has_ended(snapshot: Snapshot) -> bool:
+            return not collusion_scans.is_scan_pending(snapshot, number)
+
+        async def wait_for_end_or_stall() -> None:
+            job_count = None
+            while job_count != progress.finished_job_count and not has_ended(store.snapshot):
+                job_count = progress.finished_job_count
+                await store.wait_until([records.ROUNDS], has_ended, TIMEOUT_SECONDS)
+
+        scan = spawn_task(self._scan_findings(progress, findings))
+        end = spawn_task(wait_for_end_or_stall())
         try:
-            async with asyncio.timeout(TIMEOUT_SECONDS):
-                workspace, scans = await self._worker.load_scans(key)
-                batch_size = _count_fitting_findings(workspace, SELECTION_BYTES_PER_VOTE)
-                findings = sorted(selected_findings or scans)
-                for start in range(0, len(findings), batch_size):
-                    await self._scan_batch(
-                        key, workspace, findings[start : start + batch_size], progress
-                    )
-            return True
-        except PostponedError:
-            SCANS.labels("postponed").inc()
-            return False
-        except TimeoutError:
+            await asyncio.wait([scan, end], return_when=asyncio.FIRST_COMPLETED)
+            if scan.done():
+                scan.result()
+                return progress.groups
             outcome, reason = "timed_out", f"no result in {TIMEOUT_SECONDS} s"
+        except PostponedError:
+            raise
         except ApiError as error:
             outcome, reason = "failed", error.detail
+        finally:
+            scan.cancel()
+            end.cancel()
+        if has_ended(await store.read_snapshot()):
+            raise ConflictError(f"the collusion scan of round {number} has ended meanwhile")
         SCANS.labels(outcome).inc()
-        logger.warning("collusion scan failed", round=key.round_number, reason=reason)
+        logger.warning("collusion scan failed", round=number, reason=reason)
         progress.failure_count += 1
-        if progress.failure_count < MAX_FAILURE_COUNT:
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-        return False
+        failure = records.ScanFailure(number, reason)
+        is_recorded = collusion_scans.find_scan_failure(store.snapshot) == failure
+        if progress.failure_count >= ALERT_FAILURE_COUNT and not is_recorded:
+            await store.run_transaction(collusion_scans.record_scan_failure, failure)
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
+        raise UnavailableError(f"the collusion scan of round {number} failed: {reason}")
+
+    async def _scan_findings(self, progress: _Progress, selected_findings: Set[int]) -> None:
+        with translate_defects("the scan"):
+            workspace, scans = await self._worker.load_scans(progress.key)
+            scans = {index: scans[index] for index in scans.keys() & selected_findings}
+            for findings in _split_findings(workspace, scans):
+                await self._scan_batch(workspace, findings, progress)
 
     async def _scan_batch(
-        self, key: ScanKey, workspace: RoundWorkspace, findings: list[int], progress: _Progress
+        self, workspace: RoundWorkspace, findings: list[int], progress: _Progress
     ) -> None:
         """Take the steps that `progress` lacks for `findings`, in one pass over the shards."""
         if progress.groups.keys() >= set(findings):
             return
-        peers, placement = self._peers, workspace.plan.placement
-        core_count = workspace.budget.core_count if key.precedes_publication else 1
-        task_count = min(core_count, _count_fitting_findings(workspace, SEARCH_BYTES_PER_VOTE))
+        key, peers, placement = progress.key, self._peers, workspace.plan.placement
+        operational_nodes = set(peers.list_operational_nodes())
+        if len(operational_nodes - progress.failed_nodes) < placement.membership.copy_count:
+            progress.failed_nodes.clear()
+        nodes = sorted(operational_nodes - progress.failed_nodes)
+        core_count = workspace.budget.core_count if self._load.is_scan_urgent else 1
+        job_count = min(core_count, _count_fitting_searches(workspace))
 
-        async def dispatch_findings(
-            finished: dict[int, Any], run_task: Callable[[int, int], Coroutine[Any, Any, None]]
-        ) -> None:
-            tasks, nodes = set(findings).difference(finished), peers.list_operational_nodes()
-            await dispatch_tasks(tasks, nodes, workspace.finding_placement, task_count, run_task)
+        async def finish_findings(finished: dict[int, Any], run_job: Job[None]) -> None:
+            jobs = set(findings).difference(finished)
+            await dispatch_findings(nodes, workspace, jobs, job_count, run_job)
 
         async def fit_model(node_index: int, index: int) -> None:
-            model = await peers.call(node_index, methods.FIT_SCAN_MODEL, ScanTask(key, index))
-            progress.models.setdefault(index, model)
+            model = await peers.call(node_index, FIT_SCAN_MODEL, ScanJob(key, index))
+            source = ModelSource(index, node_index, hashlib.sha256(model).digest())
+            progress.models.setdefault(index, (source, model))
+            progress.finished_job_count += 1
 
-        async def select_images(node_index: int, owner_index: int) -> int:
-            models = tuple((index, progress.models[index]) for index in findings)
-            await peers.call(
-                node_index, methods.SELECT_IMAGES, SelectionTask(key, owner_index, models)
-            )
+        async def select_images(node_index: int, shard_index: int) -> int:
+            await peers.call(node_index, SELECT_IMAGES, (selection_job, shard_index))
+            progress.finished_job_count += 1
             return node_index
 
         async def search_groups(node_index: int, index: int) -> None:
-            task = SearchTask(key, index, nodes_by_owner)
-            sealed = await peers.call(node_index, methods.SEARCH_GROUPS, task)
+            job = SearchJob(key, index, shards_by_node)
+            outcome = await peers.call(node_index, SEARCH_GROUPS, job)
+            if outcome.failed_node is not None:
+                progress.failed_nodes.add(outcome.failed_node)
+                raise UnavailableError(f"node {outcome.failed_node} did not send its selection")
+            sealed = outcome.sealed_groups
             progress.groups[index] = self._worker.unseal_value(key, sealed, list[FoundGroup])
+            progress.finished_job_count += 1
 
-        await dispatch_findings(progress.models, fit_model)
-        owners = range(min(placement.membership.node_count, workspace.plan.geometry.shard_count))
-        nodes = peers.list_operational_nodes()
-        nodes_by_owner = await dispatch_tasks(owners, nodes, placement, 1, select_images)
-        await dispatch_findings(progress.groups, search_groups)
+        timer = StageTimer()
+        await finish_findings(progress.models, fit_model)
+        timer.end_stage("models")
+        workspace.scan_models |= {source.sha256: each for source, each in progress.models.values()}
+        sources = tuple(progress.models[index][0] for index in findings)
+        selection_job = SelectionJob(key, peers.node_index, sources)
+        shards = range(workspace.plan.geometry.shard_count)
+        nodes_by_shard = await dispatch_shards(peers, nodes, workspace, shards, select_images)
+        shards_by_node = {
+            node: frozenset(index for index in shards if nodes_by_shard[index] == node)
+            for node in sorted(set(nodes_by_shard.values()))
+        }
+        timer.end_stage("selection")
+        await finish_findings(progress.groups, search_groups)
+        timer.end_stage("search")
+        durations = timer.get_log_fields()
+        logger.info("findings scanned", round=key.round_number, count=len(findings), **durations)
 
-    async def _skip_round(self, number: int, reason: str) -> None:
-        await self._finish_scan(number, None)
-        SCANS.labels("skipped").inc()
-        logger.warning("collusion scan skipped", round=number, reason=reason)
 
-    async def _finish_scan(self, number: int, found: list[LimitedGroup] | None) -> None:
-        """Let the nodes delete the round's uploads. `found` is None if no scan has completed."""
-        if found is not None:
-            await self._check_uploads(number)
-        previous = (await self._store.read_snapshot()).get(records.EXCLUSIONS)
-        ordinal = get_round_ordinal(self._store.snapshot, number)
-        sealed = None if found is None else add_groups(self._keyring, previous, ordinal, found)
-        await self._store.run_transaction(publication.finish_scan, number, previous, sealed)
+def _describe_limits(
+    snapshot: Snapshot, round_: Round, groups: dict[int, list[FoundGroup]]
+) -> list[LimitedGroup]:
+    """The order is fixed, because it decides which groups `seal_groups` leaves out."""
+    keys, ordinal = get_finding_keys(snapshot, round_), get_round_ordinal(snapshot, round_.number)
+    last_round = ordinal + round_.settings.aggregation.exclusion_round_count
+    return [
+        LimitedGroup(last_round, keys[index], build_site_mask(site_indices), image_count)
+        for index in sorted(groups)
+        for site_indices, image_count in groups[index]
+    ]

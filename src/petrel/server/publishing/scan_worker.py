@@ -1,38 +1,59 @@
-"""A node's tasks in a collusion scan: a finding's model, an owner's images, a finding's search."""
+"""A node's jobs in a collusion scan: a finding's model, a shard's images, a finding's search."""
 
 import asyncio
+import hashlib
 import io
+from collections import ChainMap
+from collections.abc import Mapping
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan import (
     FindingScan,
     FoundGroup,
     ScanModel,
     Selection,
-    merge_selections,
     plan_scans,
 )
-from petrel.aggregation.collusion_scan.selection import add_selection
+from petrel.aggregation.collusion_scan.selection import (
+    ImageScores,
+    add_selection,
+    find_kept_images,
+    join_scores,
+    select_votes,
+)
 from petrel.etcd.store import MetadataStore
-from petrel.protocol.errors import NotFoundError, PostponedError
+from petrel.protocol.errors import ApiError, NotFoundError, PostponedError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.rpc.connection import Payload
+from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
-from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
-from petrel.server.methods import ScanKey, ScanTask, SearchTask, SelectionTask
+from petrel.server.methods.collusion_scan import (
+    READ_SCAN_MODEL,
+    READ_SELECTION,
+    ModelSource,
+    ScanJob,
+    ScanKey,
+    SearchJob,
+    SearchOutcome,
+    SelectionJob,
+    SelectionRequest,
+)
 from petrel.server.node_load import NodeLoad
 from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.closed_round import (
     get_statistics_purpose,
     read_statistics,
     read_statistics_blob,
+    require_algorithm_version,
 )
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring
@@ -40,11 +61,15 @@ from petrel.storage.encryption import Keyring
 Value = TypeVar("Value")
 
 
+class _SelectionReadError(Exception):
+    """Its argument is the index of the node that did not send its selection."""
+
+
 class ScanWorker:
     """Every method raises ApiError, and every result is encrypted.
 
-    Selections stay in memory, so a scan that yields to a publication resumes afterwards. Each
-    finding's are read by the node that searches it, so no node holds those of all owners.
+    Selections stay in memory, so a scan that yields to uploads resumes afterwards. Each
+    finding's are read by the node that searches it, so no node holds those of all nodes.
     """
 
     def __init__(
@@ -62,53 +87,112 @@ class ScanWorker:
         self._blobs = blobs
         self._keyring = keyring
         self._load = load
-        self._runs = SingleFlight[SelectionTask, methods.Empty]()
+        self._starts = SingleFlight[SelectionJob, ScanProgress]()
+        self._background_lock = asyncio.Lock()
 
     async def load_scans(self, key: ScanKey) -> tuple[RoundWorkspace, dict[int, FindingScan]]:
-        """Return the scans by finding index. Raises PostponedError too, unless sites wait."""
-        if not key.precedes_publication and self._load.is_busy:
-            raise PostponedError("publications and uploads take precedence over the collusion scan")
+        """Return the scans by finding index. Raises PostponedError too, unless they are urgent."""
+        require_algorithm_version(key.algorithm_version)
+        is_urgent = key.precedes_publication or self._load.is_scan_urgent
+        if self._load.has_upload_backlog and not is_urgent:
+            raise PostponedError("uploads take precedence over the collusion scan")
         state: RoundState = "closed" if key.precedes_publication else "published"
         workspace = await self._workspaces.open_workspace(key.round_number, state)
         return workspace, await workspace.scans.run(key, partial(self._plan_scans, workspace, key))
 
-    async def fit_model(self, task: ScanTask) -> bytes:
-        workspace, scans = await self.load_scans(task.key)
-        index = task.finding_index
-        return self._seal_value(
-            task.key, await workspace.run_on_sample(index, _fit_model, scans[index])
+    async def fit_model(self, job: ScanJob) -> bytes:
+        workspace, scans = await self.load_scans(job.key)
+        model = await workspace.run_on_sample(
+            job.finding_index, _fit_model, scans[job.finding_index]
         )
+        sealed = self._seal_value(job.key, model)
+        workspace.scan_models[hashlib.sha256(sealed).digest()] = sealed
+        return sealed
 
-    async def select_images(self, task: SelectionTask) -> methods.Empty:
-        return await self._runs.run(task, partial(self._scan_shards, task))
+    async def read_model(self, request: tuple[ScanKey, bytes]) -> bytes:
+        key, sha256 = request
+        workspace, _ = await self.load_scans(key)
+        if sha256 not in workspace.scan_models:
+            raise NotFoundError(f"no such model of the scan of round {key.round_number}")
+        return workspace.scan_models[sha256]
+
+    async def select_images(self, request: tuple[SelectionJob, int]) -> Empty:
+        job, shard_index = request
+        workspace, _ = await self.load_scans(job.key)
+        progress = workspace.scan_progress
+        if progress is None or progress.job != job:
+            progress = await self._starts.run(job, partial(self._start_selection, job))
+        await progress.shard_runs.run(shard_index, partial(self._scan_shard, progress, shard_index))
+        return Empty()
 
     async def read_selection(
-        self, task: SearchTask, _: memoryview
-    ) -> tuple[methods.Empty, Payload]:
-        """Reply with this node's selection of the finding, from the shards of one owner."""
-        workspace, _scans = await self.load_scans(task.key)
-        [owner_index] = task.nodes_by_owner
-        progress = workspace.selections.get(owner_index)
+        self, request: SelectionRequest, _: memoryview
+    ) -> tuple[Empty, Payload]:
+        """Reply from this node's selection of the finding, which may have further shards."""
+        key = request.key
+        workspace, _scans = await self.load_scans(key)
+        progress = workspace.scan_progress
         if (
             not progress
-            or progress.remaining_shards
-            or task.finding_index not in progress.selections
+            or progress.job.key != key
+            or not request.shard_indices <= progress.shard_indices
+            or request.finding_index not in progress.selections
         ):
-            raise NotFoundError(f"no finished scan of round {task.key.round_number}")
-        selection = await run_on_cpu(merge_selections, progress.selections[task.finding_index])
-        return methods.Empty(), [await run_on_cpu(self._seal_value, task.key, selection)]
+            raise NotFoundError(f"no finished scan of round {key.round_number}")
+        if not request.shard_indices <= progress.served[0]:
+            progress.served = progress.shard_indices, progress.selections
+        parts = progress.served[1][request.finding_index]
 
-    async def search_groups(self, task: SearchTask) -> bytes:
-        workspace, scans = await self.load_scans(task.key)
-        index = task.finding_index
-        merged: list[Selection] = []
-        for owner_index, node_index in task.nodes_by_owner.items():
-            request = SearchTask(task.key, index, {owner_index: node_index})
-            _, payload = await self._peers.exchange(node_index, methods.READ_SELECTION, request)
-            part = await run_on_cpu(self.unseal_value, task.key, payload, Selection)
-            merged = [await run_on_cpu(merge_selections, [*merged, part])]
-        groups = await workspace.run_on_sample(index, _search_groups, scans[index], merged[0])
-        return self._seal_value(task.key, groups)
+        def build_reply() -> bytes:
+            scores = join_scores(parts)
+            if request.sealed_images is None:
+                return self._seal_value(key, scores)
+            images = self.unseal_value(key, request.sealed_images, np.ndarray)
+            if not np.isin(images, scores.image_indices).all():
+                raise NotFoundError(f"the selection of round {key.round_number} has been replaced")
+            return self._seal_value(key, select_votes(parts, images))
+
+        return Empty(), [await run_on_cpu(build_reply)]
+
+    async def search_groups(self, job: SearchJob) -> SearchOutcome:
+        workspace, scans = await self.load_scans(job.key)
+        index = job.finding_index
+        try:
+            selection = await self._fetch_selection(job, len(scans[index].rows))
+        except _SelectionReadError as error:
+            return SearchOutcome(failed_node=error.args[0])
+        groups = await workspace.run_on_sample(index, _search_groups, scans[index], selection)
+        return SearchOutcome(self._seal_value(job.key, groups))
+
+    async def _fetch_selection(self, job: SearchJob, site_count: int) -> Selection:
+        """Merge the nodes' scores first, so that only the votes of the kept images are sent."""
+
+        async def read_part(
+            node_index: int, type_: type[Value], images: NDArray[np.intp] | None = None
+        ) -> Value:
+            sealed = None if images is None else self._seal_value(job.key, images)
+            request = SelectionRequest(
+                job.key, job.finding_index, job.shards_by_node[node_index], sealed
+            )
+            try:
+                _, payload = await self._peers.exchange(node_index, READ_SELECTION, request)
+            except PostponedError:
+                raise
+            except ApiError as error:
+                raise _SelectionReadError(node_index) from error
+            return await run_on_cpu(self.unseal_value, job.key, payload, type_)
+
+        parts = await asyncio.gather(*(read_part(i, ImageScores) for i in job.shards_by_node))
+        joined = join_scores(parts)
+        kept = await run_on_cpu(find_kept_images, joined.image_indices, joined.scores, site_count)
+        images, votes = joined.image_indices[kept], np.empty((len(kept), site_count), np.uint8)
+
+        async def read_votes(node_index: int, part: ImageScores) -> None:
+            is_in_part = np.isin(images, part.image_indices)
+            votes[is_in_part] = await read_part(node_index, np.ndarray, images[is_in_part])
+
+        await asyncio.gather(*map(read_votes, job.shards_by_node, parts))
+        return Selection(images, joined.scores[:, kept], votes)
 
     def unseal_value(self, key: ScanKey, sealed: bytes | memoryview, type_: type[Value]) -> Value:
         content = self._keyring.unseal(get_statistics_purpose(key.round_number), sealed)
@@ -128,41 +212,39 @@ class ScanWorker:
         geometry = workspace.plan.geometry
         return plan_scans(secret, inputs, statistics, geometry.vote_format, geometry.image_count)
 
-    async def _scan_shards(self, task: SelectionTask) -> methods.Empty:
-        """Scan the owner's shards that earlier calls have left; on one core, unless sites wait."""
-        workspace, scans = await self.load_scans(task.key)
-        placement, geometry = workspace.plan.placement, workspace.plan.geometry
-        models = {i: self.unseal_value(task.key, model, ScanModel) for i, model in task.models}
-        progress = workspace.selections.get(task.owner_index)
-        if progress is None or progress.task != task:
-            shards = placement.list_shards(
-                placement.get_owner(task.owner_index), geometry.shard_count
-            )
-            progress = ScanProgress(task, {}, set(shards))
-            workspace.selections[task.owner_index] = progress
-        selections, shard_indices = progress.selections, iter(sorted(progress.remaining_shards))
-        steps = SharedValue({index: (scans[index], model) for index, model in models.items()})
-        merge_lock = asyncio.Lock()
+    async def _start_selection(self, job: SelectionJob) -> ScanProgress:
+        """Each model comes from the node that fitted it, so no node sends all to every other."""
+        workspace, scans = await self.load_scans(job.key)
 
-        def merge_shard(added: dict[int, Selection]) -> None:
-            for index, part in added.items():
-                selections[index] = add_selection(selections.get(index, []), part)
+        async def load_step(source: ModelSource) -> tuple[int, tuple[FindingScan, ScanModel]]:
+            index, request = source.finding_index, (job.key, source.sha256)
+            try:
+                sealed = await self._peers.call(source.node_index, READ_SCAN_MODEL, request)
+            except ApiError:
+                sealed = await self._peers.call(job.coordinator_index, READ_SCAN_MODEL, request)
+            return index, (scans[index], self.unseal_value(job.key, sealed, ScanModel))
 
-        async def add_remaining_shards() -> None:
-            for shard_index in shard_indices:
-                await self.load_scans(task.key)  # It raises once the scan has to stop.
-                images = geometry.get_image_range(shard_index)
-                added = await workspace.run_on_tile(shard_index, _select_images, images, steps)
-                async with merge_lock:
-                    await run_on_cpu(merge_shard, added)
-                progress.remaining_shards.discard(shard_index)
+        steps = dict(await asyncio.gather(*map(load_step, job.models)))
+        workspace.scan_progress = progress = ScanProgress(job, await run_on_cpu(SharedValue, steps))
+        return progress
 
-        count = workspace.concurrent_shard_count if task.key.precedes_publication else 1
-        # A repeated call must not overlap with the shards that outlast another one's error.
-        runs = (add_remaining_shards() for _ in range(count))
-        for error in filter(None, await asyncio.gather(*runs, return_exceptions=True)):
-            raise error
-        return methods.Empty()
+    async def _scan_shard(self, progress: ScanProgress, shard_index: int) -> None:
+        """Shards take turns until the scan is urgent."""
+
+        def merge_shard(added: Mapping[int, Selection]) -> dict[int, list[Selection]]:
+            return {i: add_selection(progress.selections.get(i, []), added[i]) for i in added}
+
+        async with AsyncExitStack() as stack:
+            if not self._load.is_scan_urgent:
+                await stack.enter_async_context(self._background_lock)
+                if self._load.is_scan_urgent:
+                    await stack.aclose()
+            workspace, _ = await self.load_scans(progress.job.key)  # It raises if it has to stop.
+            images = workspace.plan.geometry.get_image_range(shard_index)
+            parts = await workspace.run_on_tile(shard_index, _select_images, images, progress.steps)
+        async with progress.merge_lock:
+            progress.selections = await run_on_cpu(merge_shard, ChainMap(*parts))
+            progress.shard_indices |= {shard_index}
 
 
 def _fit_model(sample: Rows, _: Rows, scan: FindingScan) -> ScanModel:
@@ -170,10 +252,16 @@ def _fit_model(sample: Rows, _: Rows, scan: FindingScan) -> ScanModel:
 
 
 def _select_images(
-    tile: Rows, images: range, shared: SharedValue[dict[int, tuple[FindingScan, ScanModel]]]
+    tile: Rows,
+    findings: range,
+    images: range,
+    shared: SharedValue[dict[int, tuple[FindingScan, ScanModel]]],
 ) -> dict[int, Selection]:
-    steps = shared.load_value()
-    return {i: scan.select_images(model, images, tile[:, i]) for i, (scan, model) in steps.items()}
+    return {
+        index: scan.select_images(model, images, tile[:, findings.index(index)])
+        for index, (scan, model) in shared.load_value().items()
+        if index in findings
+    }
 
 
 def _search_groups(

@@ -3,6 +3,7 @@
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Closure
+from petrel.server.blobs.receipts import read_sparse_findings
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.publishing.closed_round import read_statistics
 from petrel.storage.encryption import Keyring
@@ -10,13 +11,15 @@ from petrel.storage.encryption import Keyring
 ELIGIBLE = "eligible"
 COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group")
 ABSTAINED = "abstained"
+SPARSE = "sparse"
+"""The combining rule calls this an abstention, although the site scored some images."""
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
 SUSPENDED = "suspended"
 
 
 async def read_site_categories(
-    snapshot: Snapshot, number: int, blobs: ReplicatedBlobs, keyring: Keyring
+    snapshot: Snapshot, number: int, findings: list[str], blobs: ReplicatedBlobs, keyring: Keyring
 ) -> dict[str, list[str]]:
     """Return each enrolled site's categories in a published round, by name. Raises ApiError."""
     names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
@@ -26,6 +29,11 @@ async def read_site_categories(
     except LostFileError:
         return {}
     rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
+    sites = snapshot.get_all(records.SITES)
+    for name, sparse in (await read_sparse_findings(snapshot, number, keyring)).items():
+        row = rows[sites[name].index]
+        for index in map(findings.index, sparse):
+            row[index] = SPARSE if row[index] == ABSTAINED else row[index]
     categories = categorize_sites(snapshot.get_all(records.CLOSURES)[str(number)], rows)
     return {names[index]: row for index, row in categories.items()}
 

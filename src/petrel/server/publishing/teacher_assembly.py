@@ -3,10 +3,10 @@
 import asyncio
 import hashlib
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import suppress
 from itertools import takewhile
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import structlog
@@ -14,13 +14,13 @@ import structlog
 from petrel.aggregation import get_teacher_codes
 from petrel.metadata.records import ProxySet
 from petrel.placement.geometry import Geometry
-from petrel.protocol.codes import decode_codes
+from petrel.protocol.codes import Codes, decode_codes
 from petrel.protocol.teacher_files import apply_patch, build_labels_header
 from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import TaskCache, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
+from petrel.server.methods.publishing import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
 from petrel.server.publishing.teacher_slices import TeacherSlice
 from petrel.server.round_plans import RoundPlan
@@ -31,6 +31,15 @@ LATE_SLICE_TIMEOUT_SECONDS = 1.0
 MAX_BATCH_SLICE_COUNT = 8
 
 logger = structlog.get_logger()
+
+
+class SyncedFile(NamedTuple):
+    """`epoch` is from before the sync. The times are monotonic."""
+
+    epoch: int
+    size: int
+    written_at: float
+    synced_at: float
 
 
 class TeacherAssembly:
@@ -58,14 +67,17 @@ class TeacherAssembly:
         self._blobs = blobs
         self._epoch = epoch
         self._slice_added = asyncio.Event()
-        self._last_slice_at = time.monotonic()
+        self._first_slice_at = self._last_slice_at = time.monotonic()
+        self._file_writes: list[asyncio.Task[SyncedFile | None]] = []
         self._writing = self._start_writing()
 
     def add_slice(self, shard_index: int, teacher_slice: TeacherSlice) -> None:
         """A repeated slice is ignored; it decodes to the same state."""
         if shard_index not in self.slices:
-            self.slices[shard_index] = teacher_slice
             self._last_slice_at = time.monotonic()
+            if not self.slices:
+                self._first_slice_at = self._last_slice_at
+            self.slices[shard_index] = teacher_slice
             self._slice_added.set()
             self._slice_added = asyncio.Event()
 
@@ -73,21 +85,25 @@ class TeacherAssembly:
         self, shard_index: int, compute: Callable[[], Coroutine[Any, Any, TeacherSlice]]
     ) -> TeacherSlice | None:
         """Add and return the result, or None as soon as another node sends it. Raises ApiError."""
-
-        async def wait_for_slice() -> None:
-            while shard_index not in self.slices:
-                await self._slice_added.wait()
-
-        computation, arrival = spawn_task(compute()), spawn_task(wait_for_slice())
+        computation = spawn_task(compute())
         try:
-            await asyncio.wait([computation, arrival], return_when=asyncio.FIRST_COMPLETED)
+            await self.wait_for_slice(shard_index, computation)
         finally:
             computation.cancel()
-            arrival.cancel()
         if shard_index in self.slices:
             return None
         self.add_slice(shard_index, computation.result())
         return self.slices[shard_index]
+
+    async def wait_for_slice(self, shard_index: int, source: asyncio.Task[Any]) -> None:
+        """Return once the slice is here or `source` has ended, whose error is then raised."""
+        arrival = spawn_task(self._wait_for_arrival(shard_index))
+        try:
+            await asyncio.wait([source, arrival], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            arrival.cancel()
+        if shard_index not in self.slices:
+            source.result()
 
     async def wait_for_slices(self) -> None:
         """Return once all slices are here, or none has arrived for LATE_SLICE_TIMEOUT_SECONDS."""
@@ -111,59 +127,100 @@ class TeacherAssembly:
     def close(self) -> None:
         """Stop waiting for slices. An assembly that has them all still syncs its files."""
         if not self._is_complete:
-            self._writing.cancel()
+            for write in self._file_writes:
+                write.cancel()
 
     @property
     def _is_complete(self) -> bool:
         return len(self.slices) == self._geometry.shard_count
 
-    def _start_writing(self) -> asyncio.Task[SyncOutcome]:
-        writing = spawn_task(self._write_files())
-        self._blobs.track_local_write(writing, VERSION_KINDS, self._key.round_number)
-        return writing
+    async def _wait_for_arrival(self, shard_index: int) -> None:
+        while shard_index not in self.slices:
+            await self._slice_added.wait()
 
-    async def _write_files(self) -> SyncOutcome:
-        store, number = self._blobs.store, self._key.round_number
+    async def _iterate_batches(self) -> AsyncIterator[list[TeacherSlice]]:
+        """Yield all slices in shard order, as they arrive."""
+        start = 0
+        while start < self._geometry.shard_count:
+            await self._wait_for_arrival(start)
+            indices = range(start, start + MAX_BATCH_SLICE_COUNT)
+            batch = [self.slices[i] for i in takewhile(self.slices.__contains__, indices)]
+            start += len(batch)
+            yield batch
+
+    def _start_writing(self) -> asyncio.Task[SyncOutcome]:
+        """Each file has its own task, so the patch can be served before the others are synced."""
+        creation = spawn_task(self._create_builder())
+        writes = {kind: spawn_task(self._write_file(creation, kind)) for kind in VERSION_KINDS}
+        for kind, write in writes.items():
+            self._blobs.track_local_write(write, kind, self._key.round_number)
+        self._file_writes = list(writes.values())
+        return spawn_task(self._collect_files(creation, writes))
+
+    async def _create_builder(self) -> "TeacherBuilder":
         parent = await self._parents.load_state(self._key.parent_version, self._proxy_set_number)
-        builder = await run_on_disk(TeacherBuilder, self._geometry, parent, store)
-        # One thread decodes a batch while another hashes and writes the batch before it.
-        appending: Awaitable[None] = spawn_task(asyncio.sleep(0))
-        while builder.shard_count < self._geometry.shard_count:
-            indices = range(builder.shard_count, builder.shard_count + MAX_BATCH_SLICE_COUNT)
-            if batch := [self.slices[i] for i in takewhile(self.slices.__contains__, indices)]:
-                contents, _ = await asyncio.gather(
-                    run_on_disk(builder.decode_slices, batch), appending
-                )
-                appending = run_on_disk(builder.append_contents, contents)
-            else:
-                await self._slice_added.wait()
-        await appending
+        return await run_on_disk(TeacherBuilder, self._geometry, parent, self._blobs.store)
+
+    async def _write_file(
+        self, creation: Awaitable["TeacherBuilder"], kind: BlobKind
+    ) -> SyncedFile | None:
+        builder = await creation
+        if kind not in builder.writers:
+            return None
+        if kind == "codes":
+            await self._append_codes(builder)
+        else:
+            async for batch in self._iterate_batches():
+                await run_on_disk(builder.append_parts, kind, batch)
         written_at, epoch = time.monotonic(), self._epoch.get_value()
-        await asyncio.gather(
-            *(
-                run_with_fsync(store.commit, writer, kind, number)
-                for kind, writer in builder.writers.items()
-            )
-        )
+        writer = builder.writers[kind]
+        await run_with_fsync(self._blobs.store.commit, writer, kind, self._key.round_number)
+        return SyncedFile(epoch, writer.digests.size, written_at, time.monotonic())
+
+    async def _append_codes(self, builder: "TeacherBuilder") -> None:
+        """One thread decodes a batch, while two others hash the batch before it."""
+        appends: list[Awaitable[None]] = []
+        async for batch in self._iterate_batches():
+            codes = await run_on_disk(builder.decode_slices, batch)
+            await asyncio.gather(*appends)
+            appends = [
+                run_on_disk(builder.writers["codes"].append, codes.data),
+                run_on_disk(builder.hash_labels, codes),
+            ]
+        await asyncio.gather(*appends)
+
+    async def _collect_files(
+        self,
+        creation: Awaitable["TeacherBuilder"],
+        writes: dict[BlobKind, asyncio.Task[SyncedFile | None]],
+    ) -> SyncOutcome:
+        await asyncio.wait(writes.values())
+        files = {kind: file for kind, write in writes.items() if (file := write.result())}
+
+        def get_lag(finished_at: float) -> float:
+            return round(finished_at - self._last_slice_at, 3)
+
         logger.info(
             "teacher synced",
-            round=number,
-            hashing_lag_seconds=round(written_at - self._last_slice_at, 3),
-            sync_seconds=round(time.monotonic() - written_at, 3),
+            round=self._key.round_number,
+            arrival_seconds=-get_lag(self._first_slice_at),
+            sizes={kind: file.size for kind, file in files.items()},
+            write_lag_seconds={kind: get_lag(file.written_at) for kind, file in files.items()},
+            sync_lag_seconds={kind: get_lag(file.synced_at) for kind, file in files.items()},
         )
-        return SyncOutcome(epoch, builder.get_digests(), [])
+        epoch = min(file.epoch for file in files.values())
+        return SyncOutcome(epoch, (await creation).get_digests(), [])
 
 
 class TeacherBuilder:
     """Writes and hashes a version's files, in shard order.
 
     The codes are not sent between nodes: each node applies the patch to the parent's.
-    Methods block, and two calls of one must not overlap. After an ApiError the builder is unusable.
+    Methods block, and two calls for one file must not overlap. An ApiError ends the builder's use.
     """
 
     def __init__(self, geometry: Geometry, parent: ParentState, store: BlobStore) -> None:
-        self.shard_count = 0
-        """The number of slices decoded so far."""
+        self._decoded_count = 0
         kinds: list[BlobKind] = ["codes", "provisional", "residuals"]
         if parent.sha256 is not None and not parent.is_converted:
             kinds.append("patch")
@@ -175,23 +232,27 @@ class TeacherBuilder:
         self._counts = np.zeros((2, geometry.finding_count), np.int64)
 
     def append_slices(self, slices: list[TeacherSlice]) -> None:
-        self.append_contents(self.decode_slices(slices))
+        codes = self.decode_slices(slices)
+        self.hash_labels(codes)
+        self.writers["codes"].append(codes.data)
+        for kind in self.writers.keys() - {"codes"}:
+            self.append_parts(kind, slices)
 
-    def decode_slices(self, slices: list[TeacherSlice]) -> dict[BlobKind, bytes | memoryview]:
-        """Return the part of each file that the next `slices` stand for."""
-        start = self._geometry.get_image_range(self.shard_count).start
-        stop = self._geometry.get_image_range(self.shard_count + len(slices) - 1).stop
-        parts = {kind: b"".join(item.parts[kind] for item in slices) for kind in slices[0].parts}
+    def append_parts(self, kind: BlobKind, slices: list[TeacherSlice]) -> None:
+        self.writers[kind].append(b"".join(item.parts[kind] for item in slices))
+
+    def decode_slices(self, slices: list[TeacherSlice]) -> Codes:
+        """Return the flat codes of the next `slices`."""
+        start = self._geometry.get_image_range(self._decoded_count).start
+        stop = self._geometry.get_image_range(self._decoded_count + len(slices) - 1).stop
         codes = get_teacher_codes(self._parent.cells[start:stop])
-        apply_patch(codes, parts["patch"])
+        apply_patch(codes, b"".join(item.parts["patch"] for item in slices))
         self._counts += np.sum([(s.trusted_counts, s.provisional_counts) for s in slices], axis=0)
-        self.shard_count += len(slices)
-        return {**parts, "codes": codes.reshape(-1).data}
+        self._decoded_count += len(slices)
+        return codes.reshape(-1)
 
-    def append_contents(self, contents: dict[BlobKind, bytes | memoryview]) -> None:
-        for kind, writer in self.writers.items():
-            writer.append(contents[kind])
-        self._labels_sha256.update(decode_codes(np.frombuffer(contents["codes"], np.uint8)).data)
+    def hash_labels(self, codes: Codes) -> None:
+        self._labels_sha256.update(decode_codes(codes).data)
 
     def get_digests(self) -> TeacherDigests:
         return TeacherDigests(

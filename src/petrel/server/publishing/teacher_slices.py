@@ -1,8 +1,8 @@
 """A shard's new state, encoded as its part of each file of the version.
 
-The `residuals` file is the smoothing state without what `codes` and `provisional` already say, in a
-third of the bytes. Each section (see `protocol.teacher_files`) has the states' high bytes XOR the
-codes, which is 0 for every published cell, and then the low bytes.
+The `residuals` file is the smoothing state without what `codes` and `provisional` already say.
+Each section (see `protocol.teacher_files`) has byte 1 of the states XOR the codes, which is 0 for
+every published cell, and then bytes 0 and 2. Versions 3 to 5 of the rule stored no byte 2.
 """
 
 from dataclasses import dataclass
@@ -10,12 +10,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from petrel.aggregation import get_teacher_codes
-from petrel.aggregation.state import State
+from petrel.aggregation.state import STATE_DTYPE, State, convert_16_bit_state
 from petrel.protocol.codes import NAN_CODE, Codes
-from petrel.protocol.teacher_files import encode_patch, encode_section, read_sections
+from petrel.protocol.teacher_files import (
+    encode_patch,
+    encode_patch_by_finding,
+    encode_section,
+    read_sections,
+)
 from petrel.storage.blob_store import BlobKind
-
-STATE_DTYPE = np.dtype("<u2")
 
 
 @dataclass(frozen=True)
@@ -31,13 +34,13 @@ def encode_slice(state: State, parent_state: State) -> TeacherSlice:
     """States are [image, finding]."""
     codes, parent_codes = get_teacher_codes(state), get_teacher_codes(parent_state)
     all_codes = get_teacher_codes(state, include_provisional=True)
-    high_bytes, low_bytes = (state >> 8).astype(np.uint8), state.astype(np.uint8)
+    low_bytes, code_bytes, high_bytes = ((state >> bits).astype(np.uint8) for bits in (0, 8, 16))
     trusted_counts = np.count_nonzero(codes != NAN_CODE, axis=0)
     return TeacherSlice(
         {
-            "patch": encode_patch(codes, parent_codes),
+            "patch": encode_patch_by_finding(codes, parent_codes),
             "provisional": encode_patch(all_codes, codes),
-            "residuals": encode_section(state.size, high_bytes ^ all_codes, low_bytes),
+            "residuals": encode_section(state.size, code_bytes ^ all_codes, low_bytes, high_bytes),
         },
         trusted_counts.tolist(),
         (np.count_nonzero(all_codes != NAN_CODE, axis=0) - trusted_counts).tolist(),
@@ -47,6 +50,11 @@ def encode_slice(state: State, parent_state: State) -> TeacherSlice:
 def decode_state(all_codes: Codes, residuals: bytes) -> State:
     """Return the flat state of a version whose flat codes, with the provisional ones, are given."""
     state = np.empty(all_codes.size, STATE_DTYPE)
-    for cells, high_bytes, low_bytes in read_sections(residuals, state.size):
-        state[cells] = (high_bytes ^ all_codes[cells]).astype(STATE_DTYPE) << 8 | low_bytes
+    for cells, code_bytes, other_bytes in read_sections(residuals, state.size):
+        low_bytes, high_bytes = np.split(other_bytes, [len(code_bytes)])
+        values = (code_bytes ^ all_codes[cells]).astype(STATE_DTYPE) << 8 | low_bytes
+        if len(high_bytes):
+            state[cells] = high_bytes.astype(STATE_DTYPE) << 16 | values
+        else:
+            state[cells] = convert_16_bit_state(values)
     return state

@@ -6,22 +6,24 @@ from contextlib import nullcontext
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
 
-from msgspec.structs import replace
-
-from petrel.aggregation.collusion_scan import FindingScan, Selection
-from petrel.aggregation.statistics import SiteStatistics
+from petrel.aggregation.collusion_scan import FindingScan, ScanModel, Selection
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.placement.geometry import Geometry
+from petrel.metadata.rounds.transitions import build_closure
+from petrel.metadata.teachers.collusion_scans import (
+    find_active_round,
+)
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.server.concurrency import TaskCache
 from petrel.server.fragments.tiles import TileReader, UploadSet
-from petrel.server.methods import AnalysisRequest, BuildKey, ScanKey, SelectionTask
+from petrel.server.methods.collusion_scan import ScanKey, SelectionJob
+from petrel.server.methods.publishing import AnalysisRequest, BuildKey
 from petrel.server.processes.shared_memory import SharedValue
-from petrel.server.publishing.closed_round import ClosedRound, load_closed_round
+from petrel.server.publishing.closed_round import ClosedRound, apply_closure, load_closed_round
 from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.resources import ResourceBudget
@@ -36,10 +38,17 @@ MAX_STANDBY_REMOTE_FRACTION = 0.05
 
 @dataclass
 class ScanProgress:
-    task: SelectionTask
-    selections: dict[int, list[Selection]]
-    """The unmerged parts, by finding index."""
-    remaining_shards: set[int]
+    """A node's selection from the shards that it has scanned with one batch of models."""
+
+    job: SelectionJob
+    steps: SharedValue[dict[int, tuple[FindingScan, ScanModel]]]
+    shard_runs: TaskCache[int, None] = field(default_factory=TaskCache)
+    shard_indices: frozenset[int] = frozenset()
+    selections: dict[int, list[Selection]] = field(default_factory=dict)
+    """The unmerged parts from `shard_indices`, by finding index. It is replaced, never changed."""
+    served: tuple[frozenset[int], dict[int, list[Selection]]] = (frozenset(), {})
+    """Both fields as a search first read them. A repeated shard may finish between its reads."""
+    merge_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 @dataclass
@@ -51,35 +60,34 @@ class RoundWorkspace:
     tiles: TileReader
     budget: ResourceBudget
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
-    shard_inputs: TaskCache[BuildKey, tuple[SiteStatistics, SharedValue[ShardInputs]]] = field(
-        default_factory=TaskCache
-    )
+    shard_inputs: TaskCache[BuildKey, SharedValue[ShardInputs]] = field(default_factory=TaskCache)
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
     scans: TaskCache[ScanKey, dict[int, FindingScan]] = field(default_factory=TaskCache)
-    selections: dict[int, ScanProgress] = field(default_factory=dict)
-    """By the owner of the scanned shards."""
+    scan_models: dict[bytes, bytes] = field(default_factory=dict)
+    """Encrypted, by their SHA-256."""
+    scan_progress: ScanProgress | None = None
     is_evicted: bool = False
 
     def __post_init__(self) -> None:
         round_, budget = self.closed.round, self.budget
         self.plan = self.planner.get_plan(round_)
         self._uploads = UploadSet(
-            [self.planner.describe_upload(round_, u) for u in self.closed.uploads]
+            [self.planner.describe_upload(round_, u) for u in self.closed.uploads],
+            self.plan.placement,
         )
+        self.row_counts = self._uploads.row_counts
         # Sites wait only for a closed round, so no later reader may suspend a slow node.
-        self._is_urgent = round_.state == "closed"
+        self.is_urgent = round_.state == "closed"
         tile_size = len(self.closed.uploads) * self.plan.geometry.max_slice_size
-        self._tile_count = max(1, min(budget.core_count + 1, budget.tile_bytes // tile_size))
+        self._tile_count = budget.count_tiles(tile_size)
         self._tile_slots = asyncio.Semaphore(self._tile_count)
         # The shards of other owners wait for the network, and must leave a slot for local ones.
         self._takeover_slots = asyncio.Semaphore(max(1, self._tile_count - 1))
 
     @property
     def finding_placement(self) -> Placement:
-        """The last nodes get the surplus findings, because the first one coordinates."""
-        membership = self.closed.round.membership
-        return Placement(replace(membership, node_ids=membership.node_ids[::-1]))
+        return self.plan.placement.findings
 
     @property
     def concurrent_shard_count(self) -> int:
@@ -92,17 +100,21 @@ class RoundWorkspace:
         return remote_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
 
     async def run_on_tile(
-        self, shard_index: int, function: Callable[[Rows, *Arguments], Result], *args: *Arguments
-    ) -> Result:
-        """Return `function` of the shard's *tile*, its votes [site, finding, byte].
+        self,
+        shard_index: int,
+        function: Callable[[Rows, range, *Arguments], Result],
+        *args: *Arguments,
+    ) -> list[Result]:
+        """Return `function` of each part of the shard's *tile*, its votes [site, finding, byte].
 
-        It runs in a worker, by the rules of `ComputePool.run_task`. Calls wait while the tiles of
-        others fill the memory budget. Raises ApiError.
+        A part is a range of findings, which is the second argument. It runs in a worker, by the
+        rules of `ComputePool.run_job`. Calls wait while the tiles of others fill the memory budget.
+        Raises ApiError.
         """
         is_own = self.plan.placement.get_owner(shard_index) == self.tiles.node_index
         async with nullcontext() if is_own else self._takeover_slots, self._tile_slots:
             return await self.tiles.run_on_tile(
-                self._uploads, shard_index, function, args, is_urgent=self._is_urgent
+                self._uploads, shard_index, function, args, is_urgent=self.is_urgent
             )
 
     async def run_on_sample(
@@ -112,21 +124,9 @@ class RoundWorkspace:
         *args: *Arguments,
     ) -> Result:
         """Return `function` of a finding's sample and reference votes, both [site, byte]."""
-        geometry = self.plan.geometry
-        return await self.tiles.run_on_tile(
-            self._uploads,
-            geometry.sample_slice_index,
-            _apply_to_sample,
-            (geometry, function, args),
-            finding_index=finding_index,
-            is_urgent=self._is_urgent,
+        return await self.tiles.run_on_sample(
+            self._uploads, finding_index, function, args, self.is_urgent
         )
-
-
-def _apply_to_sample(
-    rows: Rows, geometry: Geometry, function: Callable[..., Result], args: tuple[object, ...]
-) -> Result:
-    return function(*geometry.split_sample(rows), *args)
 
 
 class Workspaces:
@@ -144,9 +144,17 @@ class Workspaces:
         self._budget = budget
         self._keyring = keyring
         self._workspaces: dict[tuple[int, RoundState], RoundWorkspace] = {}
+        self._prediction: RoundWorkspace | None = None
+
+    def predict_workspace(self, snapshot: Snapshot, round_: records.Round) -> RoundWorkspace:
+        """Return the workspace that the open round would have if it closed at `snapshot`."""
+        closure = build_closure(snapshot, round_, self._planner.rule)
+        closed = apply_closure(snapshot, round_, closure, self._keyring)
+        self._prediction = self._create_workspace(closed)
+        return self._prediction
 
     async def open_workspace(self, number: int, state: RoundState = "closed") -> RoundWorkspace:
-        """Raises ApiError unless the round is in `state`, or was until just now.
+        """Raises ApiError unless the round is active and in `state`, or was until just now.
 
         A closure never changes, so the mirror suffices once it has one.
         """
@@ -155,9 +163,9 @@ class Workspaces:
             await self._store.read_snapshot()
         if key not in self._workspaces:
             if not self._is_needed(*key):
-                raise ConflictError(f"round {number} is not {state}, or its uploads are deleted")
+                raise ConflictError(f"round {number} is not the {state} round that is in progress")
             closed = load_closed_round(self._store.snapshot, number, self._keyring)
-            self._workspaces[key] = RoundWorkspace(closed, self._planner, self._tiles, self._budget)
+            self._workspaces[key] = self._create_workspace(closed)
         workspace, snapshot = self._workspaces[key], self._store.snapshot
         round_ = snapshot.get(records.ROUNDS, number) if self._is_needed(*key) else None
         # A round of two nodes gains a third one, even after its close.
@@ -168,6 +176,10 @@ class Workspaces:
 
     async def evict_finished_rounds(self) -> None:
         """A commit may overtake the last slices; without them, this node would fetch every file."""
+        if self._prediction:
+            round_ = self._store.snapshot.get(records.ROUNDS, self._prediction.closed.round.number)
+            if round_ is None or round_.is_finished:
+                self._prediction = None
         for key in [key for key in self._workspaces if not self._is_needed(*key)]:
             for assembly in list(self._workspaces[key].assemblies.values()):
                 await assembly.wait_for_slices()
@@ -176,6 +188,12 @@ class Workspaces:
             for assembly in workspace.assemblies.values():
                 assembly.close()
 
+    def _create_workspace(self, closed: ClosedRound) -> RoundWorkspace:
+        workspace = RoundWorkspace(closed, self._planner, self._tiles, self._budget)
+        if self._prediction and closed.has_inputs_of(self._prediction.closed):
+            workspace.analyses = self._prediction.analyses
+        return workspace
+
     def _is_needed(self, number: int, state: RoundState) -> bool:
-        round_ = self._store.snapshot.get(records.ROUNDS, number)
-        return round_ is not None and round_.state == state and round_.needs_fragments
+        round_ = find_active_round(self._store.snapshot)
+        return round_ is not None and (round_.number, round_.state) == (number, state)

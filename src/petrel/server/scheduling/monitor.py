@@ -9,17 +9,18 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 from petrel.etcd.store import READ_TIMEOUT_SECONDS
-from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
+from petrel.metadata.rounds.schedule import ARRIVAL_GRACE, RETRY_TIME, Observation
 from petrel.protocol.errors import UnavailableError
+from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
-from petrel.server.methods import GET_SCHEDULE_REPORT, Empty
+from petrel.server.loops import sleep_until_tick
+from petrel.server.methods.nodes import GET_SCHEDULE_REPORT, ScheduleReport
 from petrel.server.scheduling.reports import (
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
     ReceivedReport,
     RecentMaximum,
-    ScheduleReport,
     ServiceHistory,
     merge_reports,
     select_clock_offset,
@@ -27,7 +28,6 @@ from petrel.server.scheduling.reports import (
 from petrel.server.upload.messages import UploadActivity
 from petrel.server.upload.session import MAX_SENDER_PAUSE_SECONDS
 
-SAMPLE_INTERVAL_SECONDS = 0.25
 COORDINATOR_POLL_SECONDS = 1.0
 POLL_SECONDS = 5.0
 QUIET_POLL_FACTOR = 8
@@ -56,7 +56,8 @@ class ScheduleMonitor:
         self._queue_delay = RecentMaximum(MAX_SENDER_PAUSE_SECONDS)
         self._reports: dict[int, ReceivedReport] = {}
         self._polled_at = -UNKNOWN_SECONDS
-        self._polled_state: object = None
+        self._polled_state: tuple[list[int], float] = ([], -math.inf)
+        self._node_lost_at = -math.inf
         self._own_clock_offset = 0.0
         self._is_frequent_until = 0.0
         self._should_poll = asyncio.Event()
@@ -128,6 +129,15 @@ class ScheduleMonitor:
         """Count a socket's wait for its handshake until its upload, if it has one, has begun."""
         self._queue_delay.add_value(delay_seconds, time.monotonic())
 
+    def record_upload_delay(self, delay_seconds: float) -> None:
+        """Count the wait of the oldest queued upload.
+
+        Shortly after the loss of a node, its site may have waited there for an unknown time.
+        """
+        queued_at = time.monotonic() - delay_seconds
+        may_have_moved = queued_at < self._node_lost_at + RETRY_TIME.total_seconds()
+        self.record_queue_delay(UNKNOWN_SECONDS if may_have_moved else delay_seconds)
+
     def poll_frequently(self) -> None:
         self._is_frequent_until = time.monotonic() + FREQUENT_POLL_DURATION_SECONDS
 
@@ -135,6 +145,8 @@ class ScheduleMonitor:
         """Reports change little, except around an outage, a step of a clock or the deadline."""
         clock_offset, nodes = time.time() - now, self._peers.list_operational_nodes()
         state = (nodes, self._history.recovered_at)
+        if not set(nodes).issuperset(self._polled_state[0]):
+            self._node_lost_at = now
         if state != self._polled_state or abs(clock_offset - self._own_clock_offset) > 1:
             self._polled_state, self._own_clock_offset = state, clock_offset
             self.poll_frequently()
@@ -153,7 +165,7 @@ class ScheduleMonitor:
 
     async def _sample_service(self) -> None:
         while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            await sleep_until_tick()
             now = time.monotonic()
             self._record_sample(now)
             if self._is_poll_due(now):

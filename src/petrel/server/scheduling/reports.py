@@ -5,26 +5,14 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from statistics import median_high, median_low
 
-from msgspec import Struct
-
-from petrel.metadata.schedule import Observation
+from petrel.metadata.rounds.schedule import Observation
 from petrel.protocol.settings import MAX_DURATION_SECONDS
+from petrel.server.methods.nodes import ScheduleReport
 
 MIN_OUTAGE_SECONDS = 2.0
 """Shorter interruptions, such as an etcd election, only delay the uploads in progress."""
 UNKNOWN_SECONDS = float(MAX_DURATION_SECONDS)
 """No window is longer."""
-
-
-class ScheduleReport(Struct, frozen=True):
-    """`unix_time` is the node's wall clock. The durations are monotonic, and end at that time."""
-
-    unix_time: float
-    serving_seconds: float | None
-    """Since the node's last outage, which lasted `outage_seconds`; None during one."""
-    outage_seconds: float
-    upload_delay_seconds: float
-    oldest_body_seconds: float | None
 
 
 @dataclass(frozen=True)
@@ -45,7 +33,7 @@ class ServiceHistory:
     def record_service(self, now: float) -> None:
         if (gap_seconds := now - self._served_at) > MIN_OUTAGE_SECONDS:
             if self._served_at - self.recovered_at < MIN_OUTAGE_SECONDS:
-                # The coordinator may have had no time to credit the previous outage.
+                # The coordinator may have had no time to extend the deadline for the last outage.
                 gap_seconds = min(now - self.recovered_at + self.outage_seconds, UNKNOWN_SECONDS)
             self.recovered_at, self.outage_seconds = now, gap_seconds
         self._served_at = max(self._served_at, now)

@@ -2,18 +2,30 @@
 
 import asyncio
 import time
-from contextlib import suppress
 from datetime import timedelta
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Transaction
-from petrel.metadata import records, rounds
+from petrel.metadata import records
 from petrel.metadata.records import Round, Screening
-from petrel.metadata.schedule import get_window
-from petrel.protocol.errors import UnavailableError
-from petrel.server.fragments.tiles import TileReader
+from petrel.metadata.rounds import transitions
+from petrel.metadata.rounds.queries import (
+    count_voting_uploads,
+    get_min_uploads,
+    get_newest_round,
+    has_all_receipts,
+    has_min_uploads,
+)
+from petrel.metadata.rounds.schedule import get_window
+from petrel.metadata.rounds.screening import (
+    delete_outdated_screening,
+    get_screening_revision,
+    has_outdated_screening,
+    has_screened_uploads,
+    record_screening,
+)
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.screener import (
@@ -22,9 +34,9 @@ from petrel.server.scheduling.screener import (
     get_screening_inputs,
     permits_close,
 )
+from petrel.server.stage_timer import StageTimer
 
 NEAR_TIME = timedelta(seconds=3)
-PROBE_INTERVAL_SECONDS = 0.5
 SCREENING_RETRY_SECONDS = 10
 SCREENING_LEAD_TIME = timedelta(seconds=60)
 SCREENING_PAUSE_FACTOR = 4
@@ -41,14 +53,12 @@ class Scheduler:
         store: MetadataStore,
         monitor: ScheduleMonitor,
         planner: RoundPlanner,
-        tiles: TileReader,
+        screener: Screener,
     ) -> None:
-        self.is_advancing = False
-        """Whether this node is closing, extending or opening a round."""
         self._store = store
         self._monitor = monitor
         self._planner = planner
-        self.screener = Screener(planner, tiles)
+        self.screener = screener
         self._failed_inputs: ScreeningInputs | None = None
         """Those of the last insufficient screening."""
         self._failed_at = 0.0
@@ -56,27 +66,23 @@ class Scheduler:
     def is_deadline_near(self) -> bool:
         """Whether the passing of time may soon close the open round."""
         snapshot = self._store.snapshot
-        round_, now = rounds.get_newest_round(snapshot), self._monitor.get_time()
-        upload_count = rounds.count_voting_uploads(snapshot, round_.number)
+        round_, now = get_newest_round(snapshot), self._monitor.get_time()
         is_near = now > round_.deadline - NEAR_TIME or abs(now - round_.window_start) < NEAR_TIME
-        min_uploads = rounds.get_min_uploads(snapshot, round_, self._planner.rule)
-        return is_near and upload_count >= min_uploads and not snapshot.get(records.PAUSE)
+        return (
+            is_near
+            and not snapshot.get(records.PAUSE)
+            and has_min_uploads(snapshot, round_, self._planner.rule)
+        )
 
     def is_window_active(self) -> bool:
         """Whether an outage now could cost a site its round."""
         snapshot, now = self._store.snapshot, self._monitor.get_time()
-        round_ = rounds.get_newest_round(snapshot)
+        round_ = get_newest_round(snapshot)
         end = round_.deadline + get_window(round_.settings.round)
         return (
             round_.window_start - NEAR_TIME < now < end
             and snapshot.count_records(records.SITES) > 0
         )
-
-    async def probe_quorum(self) -> None:
-        """Run on every node: one that sends etcd nothing would report that there was no outage."""
-        if self.is_window_active() and self._store.read_age_seconds > PROBE_INTERVAL_SECONDS / 2:
-            with suppress(UnavailableError):
-                await self._store.read_snapshot()
 
     async def advance_schedule(self) -> None:
         if self.is_deadline_near():
@@ -85,24 +91,29 @@ class Scheduler:
         if estimate is None:
             return
         dry_run = Transaction(self._store.snapshot)
-        rounds.advance_schedule(dry_run, rule, estimate)
+        transitions.advance_schedule(dry_run, rule, estimate)
         if dry_run.has_writes:
-            self.is_advancing = True
-            try:
-                observation = await self._monitor.observe_cluster()
-                await self._store.run_transaction(rounds.advance_schedule, rule, observation)
-            finally:
-                self.is_advancing = False
+            timer, round_ = StageTimer(), get_newest_round(dry_run.snapshot)
+            observation = await self._monitor.observe_cluster()
+            timer.end_stage("observation")
+            await self._store.run_transaction(transitions.advance_schedule, rule, observation)
+            timer.end_stage("commit")
+            logger.info(
+                "schedule advanced",
+                round=round_.number,
+                seconds_past_deadline=round((estimate.now - round_.deadline).total_seconds(), 3),
+                **timer.get_log_fields(),
+            )
 
     async def screen_uploads(self) -> None:
         """Record whether the uploads permit a close. Which ones pass is never stored."""
         snapshot = self._store.snapshot
-        round_ = rounds.get_newest_round(snapshot)
-        upload_count = rounds.count_voting_uploads(snapshot, round_.number)
+        round_ = get_newest_round(snapshot)
+        upload_count = count_voting_uploads(snapshot, round_.number)
         if not upload_count or not round_.is_open:
             return
-        min_uploads = rounds.get_min_uploads(snapshot, round_, self._planner.rule)
-        if rounds.has_screened_uploads(snapshot, round_, min_uploads):
+        min_uploads = get_min_uploads(snapshot, round_, self._planner.rule)
+        if has_screened_uploads(snapshot, round_, min_uploads):
             return
         inputs, started_at = get_screening_inputs(snapshot, round_), time.monotonic()
         if upload_count >= min_uploads:
@@ -112,12 +123,12 @@ class Scheduler:
             if permits_close(snapshot, round_, result, now := self._monitor.get_time()):
                 screening = Screening(round_.number, min_uploads)
                 await self._store.run_transaction(
-                    rounds.record_screening, screening, rounds.get_screening_revision(snapshot), now
+                    record_screening, screening, get_screening_revision(snapshot), now
                 )
                 return
         pause_seconds = SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at)
-        if rounds.has_outdated_screening(snapshot, round_.number):
-            await self._store.run_transaction(rounds.delete_outdated_screening, round_.number)
+        if has_outdated_screening(snapshot, round_.number):
+            await self._store.run_transaction(delete_outdated_screening, round_.number)
         if upload_count >= min_uploads and inputs != self._failed_inputs:
             self._failed_inputs, self._failed_at = inputs, time.monotonic()
             logger.info("too few uploads pass screening", round=round_.number)
@@ -128,7 +139,7 @@ class Scheduler:
         return (
             self._failed_inputs is not None
             and self._failed_inputs.round_number == round_.number
-            and not rounds.has_all_receipts(self._store.snapshot, round_.number)
+            and not has_all_receipts(self._store.snapshot, round_.number)
             and time.monotonic() < self._failed_at + SCREENING_RETRY_SECONDS
             and self._monitor.get_time() < round_.deadline - SCREENING_LEAD_TIME
         )

@@ -1,24 +1,36 @@
-"""Screens the open round's uploads on any node, and keeps the last result in memory."""
+"""Screens the open round with the nodes that own the findings, and keeps the last result."""
 
 import asyncio
 import math
+from collections.abc import Collection
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import NamedTuple
 
 import numpy as np
 
-from petrel.aggregation.analysis import FindingSample, find_quorum
-from petrel.aggregation.inputs import RoundInputs, get_trusted_vote_count
+from petrel.aggregation.analysis import FindingScreening
+from petrel.aggregation.inputs import get_trusted_vote_count
+from petrel.aggregation.levels import Mask
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import records, rounds
-from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.placement.geometry import Geometry
-from petrel.protocol.votes import Rows
+from petrel.metadata.rounds.queries import (
+    get_enrolled_sites,
+    get_expected_sites,
+    get_min_uploads,
+    get_rosters,
+    get_sites_revision,
+    get_suspended_sites,
+    has_all_receipts,
+)
+from petrel.metadata.teachers.publication import get_latest_teacher
+from petrel.rpc.peers import Peers
 from petrel.server.concurrency import SingleFlight, run_on_cpu
-from petrel.server.fragments.tiles import TileReader, UploadSet
+from petrel.server.methods.publishing import SCREEN_FINDING, ScreeningRequest
+from petrel.server.publishing.job_scheduler import dispatch_jobs
 from petrel.server.round_plans import RoundPlanner
-from petrel.server.scheduling.upload_screening import screen_finding
+from petrel.server.scheduling.screening_worker import ScreeningWorker
 
 
 class ScreeningInputs(NamedTuple):
@@ -45,7 +57,7 @@ class ScreeningResult(NamedTuple):
 
 def get_screening_inputs(snapshot: Snapshot, round_: Round) -> ScreeningInputs:
     upload_count = snapshot.count_records(records.UPLOADS.select_round(round_.number))
-    return ScreeningInputs(round_.number, upload_count, rounds.get_sites_revision(snapshot))
+    return ScreeningInputs(round_.number, upload_count, get_sites_revision(snapshot))
 
 
 def list_awaited_findings(snapshot: Snapshot, result: ScreeningResult) -> list[str]:
@@ -68,7 +80,7 @@ def permits_close(
     latest = get_latest_teacher(snapshot)
     trusted_count = sum(map(bool, latest.manifest.coverage)) if latest else 1
     min_count = math.ceil(min(trusted_count, result.possible_quorum_count) / 2)
-    if rounds.has_all_receipts(snapshot, round_.number):
+    if has_all_receipts(snapshot, round_.number):
         return latest is None or result.quorum_count >= min(min_count, 1)
     if round_.settings.round.min_uploads is not None:
         min_count = 0 if latest is None or result.is_minimum_below_quorum else min(min_count, 1)
@@ -78,97 +90,129 @@ def permits_close(
     return result.has_min_uploads and has_quorums
 
 
+@dataclass
+class _Voters:
+    """The uploads that vote. The other lists are by finding index."""
+
+    site_indices: list[int]
+    may_vote: Mask
+    min_uploads: int
+    fault_budgets: list[int]
+    member_counts: list[int]
+    """The sites on the roster that are not suspended."""
+    missing_counts: list[int]
+    screenings: dict[int, FindingScreening] = field(default_factory=dict)
+
+
 class Screener:
-    def __init__(self, planner: RoundPlanner, tiles: TileReader) -> None:
+    """Its methods raise ApiError. A caller's cancellation discards no work."""
+
+    def __init__(self, peers: Peers, planner: RoundPlanner, worker: ScreeningWorker) -> None:
+        self.worker = worker
+        self._peers = peers
         self._planner = planner
-        self._tiles = tiles
-        self._runs = SingleFlight[ScreeningInputs, ScreeningResult]()
+        self._runs = SingleFlight[tuple[ScreeningInputs, int], _Voters]()
         self._lock = asyncio.Lock()
-        self._cached: tuple[ScreeningInputs, ScreeningResult] | None = None
+        self._cached: tuple[ScreeningInputs, _Voters] | None = None
+
+    async def has_any_quorum(self, snapshot: Snapshot, round_: Round) -> bool:
+        for count in (1, self._planner.get_plan(round_).geometry.finding_count):
+            voters = await self._screen_findings(snapshot, round_, count)
+            if any(screening.has_quorum for screening in voters.screenings.values()):
+                return True
+        return False
 
     async def screen_round(self, snapshot: Snapshot, round_: Round) -> ScreeningResult:
-        """Raises ApiError."""
-        inputs = get_screening_inputs(snapshot, round_)
+        findings = self._planner.get_plan(round_).proxy_set.findings
+        settings = round_.settings.aggregation
+        for count in (math.ceil(len(findings) / 2), len(findings)):
+            voters = await self._screen_findings(snapshot, round_, count)
+            has_passed = np.full(len(voters.site_indices), not settings.enable_screening)
+            for screening in voters.screenings.values():
+                has_passed |= screening.has_passed
+            quorum_count = sum(screening.has_quorum for screening in voters.screenings.values())
+            surplus = int(has_passed.sum()) - voters.min_uploads
+            # So many uploads include `min_uploads` honest ones, and no finding is at risk.
+            if 2 * quorum_count >= len(findings) and surplus >= max(voters.fault_budgets):
+                break
+        site_count = len(get_enrolled_sites(snapshot, round_.number))
+        pairs = zip(voters.member_counts, voters.fault_budgets, strict=True)
 
-        async def get_or_compute_result() -> ScreeningResult:
-            async with self._lock:
-                if self._cached is None or self._cached[0] != inputs:
-                    self._cached = inputs, await self._compute_result(snapshot, round_)
-                return self._cached[1]
-
-        return await self._runs.run(inputs, get_or_compute_result)
-
-    async def _compute_result(self, snapshot: Snapshot, round_: Round) -> ScreeningResult:
-        planner, settings = self._planner, round_.settings.aggregation
-        min_uploads = rounds.get_min_uploads(snapshot, round_, planner.rule)
-        site_indices, rosters = rounds.get_rosters(snapshot, round_)
-        budgets = await run_on_cpu(planner.rule.compute_fault_budgets, rosters, settings)
-        suspended = {site.index for site in rounds.get_suspended_sites(snapshot).values()}
-        rows = {index: row for row, index in enumerate(site_indices) if index not in suspended}
-        saved = snapshot.get_all(records.UPLOADS.select_round(round_.number))
-        uploads = [upload for upload in saved.values() if upload.site_index in rows]
-        uploads.sort(key=lambda upload: upload.site_index)
-        may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
-        indices, is_limited = [upload.site_index for upload in uploads], np.zeros_like(may_vote)
-        image_shares = [upload.image_share for upload in uploads]
-        inputs = RoundInputs(
-            round_.number, settings, indices, may_vote, budgets, is_limited, image_shares
-        )
-        plan, outcome = planner.get_plan(round_), (False, 0, list[int]())
-        if uploads:
-            outcome = await self._tiles.run_on_tile(
-                UploadSet([planner.describe_upload(round_, upload) for upload in uploads]),
-                plan.geometry.sample_slice_index,
-                _screen_samples,
-                (plan.geometry, inputs, min_uploads),
+        def is_at_risk(index: int, screening: FindingScreening) -> bool:
+            may_vote, budget = voters.may_vote[:, index], voters.fault_budgets[index]
+            omitted_count = int((has_passed & may_vote & ~screening.has_usable_votes).sum())
+            quorum = get_trusted_vote_count(int(may_vote.sum()), budget, settings)
+            return (
+                not screening.has_quorum
+                and int(screening.has_usable_votes.sum()) + omitted_count >= quorum
+                and 0 <= surplus < omitted_count <= budget
+                # If every missing site may be faulty, a wait would let them hold the round open.
+                and voters.missing_counts[index] > budget
             )
-        has_min_uploads, quorum_count, at_risk_indices = outcome
-        sites = rounds.get_enrolled_sites(snapshot, round_.number)
-        missing_names = rounds.get_expected_sites(snapshot, round_.number) - saved.keys()
-        missing_counts = rosters[[rows[sites[name].index] for name in missing_names]].sum(axis=0)
-        pairs = zip(rosters[list(rows.values())].sum(axis=0).tolist(), budgets, strict=True)
+
         return ScreeningResult(
-            has_min_uploads,
+            surplus >= 0,
             quorum_count,
             sum(n >= get_trusted_vote_count(n, budget, settings) for n, budget in pairs),
-            min_uploads < planner.rule.compute_default_min_uploads(len(sites), settings),
-            # If every missing site may be faulty, a wait would let them hold the round open.
-            frozenset(
-                plan.proxy_set.findings[index]
-                for index in at_risk_indices
-                if missing_counts[index] > budgets[index]
-            ),
+            voters.min_uploads
+            < self._planner.rule.compute_default_min_uploads(site_count, settings),
+            frozenset(findings[i] for i, each in voters.screenings.items() if is_at_risk(i, each)),
         )
 
+    async def _screen_findings(self, snapshot: Snapshot, round_: Round, count: int) -> _Voters:
+        """Return the voters with the screenings of at least the first `count` findings."""
+        inputs = get_screening_inputs(snapshot, round_)
 
-def _screen_samples(
-    samples: Rows, geometry: Geometry, inputs: RoundInputs, min_uploads: int
-) -> tuple[bool, int, list[int]]:
-    """Return the first two fields of a ScreeningResult, and the columns that may be at risk."""
-    votes, levels = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
-    budgets, parent_state = inputs.fault_budgets, np.zeros(votes.shape[-1], np.uint16)
-    has_passed = np.full(len(votes), not inputs.settings.enable_screening)
-    # So many uploads include `min_uploads` honest ones, and no finding is at risk.
-    sufficient_count = min_uploads + max(budgets)
-    for index, budget in enumerate(budgets):
-        if has_passed.sum() < sufficient_count and not has_passed.all():
-            # An upload that agrees with a fault budget of others agrees with an honest one.
-            rows = np.flatnonzero(inputs.may_vote[:, index])
-            has_passed[rows] |= screen_finding(
-                votes[rows, index], min(budget, min_uploads - 1), inputs.min_vote_shares[rows]
+        async def add_screenings() -> _Voters:
+            async with self._lock:
+                if self._cached is None or self._cached[0] != inputs:
+                    self._cached = inputs, await self._list_voters(snapshot, round_)
+                voters = self._cached[1]
+                if voters.site_indices:
+                    indices = set(range(count)).difference(voters.screenings)
+                    await self._dispatch_findings(snapshot, round_, voters, indices)
+                return voters
+
+        return await self._runs.run((inputs, count), add_screenings)
+
+    async def _dispatch_findings(
+        self, snapshot: Snapshot, round_: Round, voters: _Voters, indices: Collection[int]
+    ) -> None:
+        async def screen_finding(node_index: int, index: int) -> None:
+            budget = voters.fault_budgets[index]
+            request = ScreeningRequest(
+                round_.number,
+                snapshot.revision,
+                index,
+                voters.site_indices,
+                voters.may_vote[:, index].tobytes(),
+                budget,
+                # An upload that agrees with a fault budget of others agrees with an honest one.
+                min(budget, voters.min_uploads - 1),
             )
-    passed_count, quorum_count, at_risk_indices = int(has_passed.sum()), 0, []
-    for index, budget in enumerate(budgets):
-        if 2 * quorum_count >= len(budgets) and not min_uploads <= passed_count < sufficient_count:
-            break
-        finding_levels = None if levels is None else levels[:, index]
-        sample = FindingSample(np.ascontiguousarray(votes[:, index]), parent_state, finding_levels)
-        has_usable_votes, has_quorum = find_quorum(inputs, index, sample)
-        quorum_count += has_quorum
-        omitted_count = np.count_nonzero(has_passed & inputs.may_vote[:, index] & ~has_usable_votes)
-        missing_vote_count = inputs.trusted_vote_counts[index] - np.count_nonzero(has_usable_votes)
-        if has_quorum or omitted_count < missing_vote_count:
-            continue
-        if 0 <= passed_count - min_uploads < omitted_count <= budget:
-            at_risk_indices.append(index)
-    return passed_count >= min_uploads, quorum_count, at_risk_indices
+            sealed = await self._peers.call(node_index, SCREEN_FINDING, request)
+            voters.screenings[index] = self.worker.unseal_screening(round_.number, sealed)
+
+        nodes = self._peers.list_operational_nodes()
+        placement = self._planner.get_plan(round_).placement.findings
+        await dispatch_jobs(
+            indices, nodes, placement, len(indices), screen_finding, placement.is_owner_or_standby
+        )
+
+    async def _list_voters(self, snapshot: Snapshot, round_: Round) -> _Voters:
+        rule, settings = self._planner.rule, round_.settings.aggregation
+        enrolled_indices, rosters = get_rosters(snapshot, round_)
+        suspended = {site.index for site in get_suspended_sites(snapshot).values()}
+        rows = {index: row for row, index in enumerate(enrolled_indices) if index not in suspended}
+        saved = snapshot.get_all(records.UPLOADS.select_round(round_.number))
+        site_indices = sorted(rows.keys() & {upload.site_index for upload in saved.values()})
+        sites = get_enrolled_sites(snapshot, round_.number)
+        missing_names = get_expected_sites(snapshot, round_.number) - saved.keys()
+        return _Voters(
+            site_indices,
+            rosters[[rows[index] for index in site_indices]],
+            get_min_uploads(snapshot, round_, rule),
+            await run_on_cpu(rule.compute_fault_budgets, rosters, settings),
+            rosters[list(rows.values())].sum(axis=0).tolist(),
+            rosters[[rows[sites[name].index] for name in missing_names]].sum(axis=0).tolist(),
+        )

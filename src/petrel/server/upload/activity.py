@@ -16,9 +16,12 @@ OVERLOAD_SECONDS = 1.0
 
 
 class ActivityMonitor:
-    """`report_loss` takes a writer whose process has ended."""
+    """Of the attempts with `id_prefix`. `report_loss` takes a writer whose process has ended."""
 
-    def __init__(self, report_loss: Callable[[AttemptWriter], Awaitable[None]]) -> None:
+    def __init__(
+        self, id_prefix: str, report_loss: Callable[[AttemptWriter], Awaitable[None]]
+    ) -> None:
+        self._id_prefix = id_prefix
         self._report_loss = report_loss
         self._activities: dict[AttemptWriter, UploadActivity] = {}
         self._overloaded_until = 0.0
@@ -40,7 +43,9 @@ class ActivityMonitor:
 
         async def poll_writer(writer: AttemptWriter) -> None:
             try:
-                self._activities[writer] = await writer.poll_sessions(idle_timeout_seconds)
+                self._activities[writer] = await writer.poll_sessions(
+                    self._id_prefix, idle_timeout_seconds
+                )
             except WorkerLostError:
                 await self._report_loss(writer)
 

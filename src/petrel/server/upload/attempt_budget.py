@@ -17,13 +17,14 @@ from dataclasses import dataclass, field
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table
 from petrel.metadata import records
-from petrel.metadata.attempts import UploadRequest
-from petrel.metadata.rounds import get_limits, get_newest_round
+from petrel.metadata.rounds.attempts import UploadRequest
+from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.listener.token_bucket import RateLimiter, TokenBucket
-from petrel.server.methods import EXEMPT_ATTEMPT, Empty, FailedAttempt
+from petrel.server.methods.uploads import EXEMPT_ATTEMPT, FailedAttempt
 
 # Many sites need a retry at once, after a node's failure or a timeout.
 FREE_ATTEMPT_COUNT = 3

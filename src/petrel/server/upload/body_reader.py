@@ -3,22 +3,24 @@
 from collections import deque
 
 import numpy as np
-from numpy.typing import NDArray
 
 from petrel.aggregation.vote_conversion import convert_to_codes
 from petrel.placement.geometry import Geometry
+from petrel.protocol import votes
+from petrel.protocol._vote_rows import fill_rows
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
-from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter
+from petrel.protocol.upload_body import (
+    MAX_HEADER_BYTES,
+    BodyHeader,
+    create_upgrade_error,
+    parse_header,
+)
+from petrel.protocol.vote_formats import EIGHT_BIT_FORMAT, SliceSplitter
 from petrel.protocol.votes import (
-    VOTE_VERSION,
-    FixedRanges,
     Probabilities,
     Rows,
-    decode_ranges,
     get_block_image_count,
-    get_ranges,
 )
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
@@ -37,12 +39,6 @@ class BodyReader:
         self._media_type = media_type
         self._length = length
         self.rounding_phase = rounding_phase
-        self.vote_version = VOTE_VERSION
-        """Encodes a body of probabilities. `read_probabilities` lowers it to that of any vote."""
-        self.fixed_ranges: FixedRanges | None = None
-        """[block, finding]: also encodes a body of probabilities."""
-        self.vote_ranges: list[NDArray[np.uint16]] = []
-        """[finding, 2] for each block of votes that `read_probabilities` has returned."""
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
         self._unread_size = 0
@@ -96,7 +92,13 @@ class BodyReader:
     def can_restore(self) -> bool:
         """Whether the header has arrived, and the slices keep every byte that follows it."""
         has_votes = self._header is not None and self._header.has_votes
-        return has_votes and self._geometry.vote_format == FOUR_BIT_FORMAT
+        return has_votes and self._geometry.vote_format != EIGHT_BIT_FORMAT
+
+    @property
+    def sparse_row_indices(self) -> list[int] | None:
+        """The findings of a body of votes that omits others, once its header has arrived."""
+        indices = self._header.finding_indices if self._header and self.can_restore else []
+        return indices if 0 < len(indices) < self._geometry.finding_count else None
 
     def restore_shard(self, shard_index: int, stored_slice: memoryview) -> tuple[int, bytes]:
         """Invert `read_shard`: return the shard's offset in the body, and its bytes there."""
@@ -121,11 +123,7 @@ class BodyReader:
         """Return the next block [finding, image], instead of shards; requires `has_block`."""
         header, data, images = self._take_block()
         if header.has_votes:
-            rows = header.decode_votes(data, images)
-            self.vote_ranges.append(get_ranges(rows).copy())
-            *_, is_version_2 = decode_ranges(self.vote_ranges[-1])
-            if not is_version_2.all():
-                self.vote_version = 1
+            rows = _decode_votes(header, data, images)
             return decode_codes(convert_to_codes(rows, len(images)))
         values = header.decode_values(data, images)
         if values.dtype == np.uint8:
@@ -137,13 +135,12 @@ class BodyReader:
         header, data, images = self._take_block()
         vote_format, image_count = self._geometry.vote_format, len(images)
         if header.has_votes:
-            rows = header.decode_votes(data, images)
+            rows = _decode_votes(header, data, images)
             encoded = [
-                rows if vote_format == FOUR_BIT_FORMAT else convert_to_codes(rows, image_count)
+                rows if vote_format != EIGHT_BIT_FORMAT else convert_to_codes(rows, image_count)
             ]
         else:
             blocks = [header.decode_values(data, images)]
-            block_index = images.start // self._block_image_count
             while (
                 len(blocks) < MAX_STEP_BLOCK_COUNT
                 and len(self._get_next_block()) == image_count
@@ -151,18 +148,14 @@ class BodyReader:
             ):
                 _, data, images = self._take_block()
                 blocks.append(header.decode_values(data, images))
-            if (ranges := self.fixed_ranges) is not None:
-                ranges = ranges[block_index : block_index + len(blocks)]
-            encoded = vote_format.encode_blocks(
-                blocks, self.rounding_phase, self.vote_version, ranges
-            )
+            encoded = vote_format.encode_blocks(blocks, self.rounding_phase)
         for rows in encoded:
             self._splitter.add_block(rows, image_count)
 
     def _get_next_block(self) -> range:
         return range(self._next_image_index, self._geometry.image_count)[: self._block_image_count]
 
-    def _take_block(self) -> tuple[BodyHeader, bytes, range]:
+    def _take_block(self) -> tuple[BodyHeader, bytes | memoryview, range]:
         assert self._header is not None
         header, images = self._header, self._get_next_block()
         self._next_image_index = images.stop
@@ -186,7 +179,7 @@ class BodyReader:
                 f"the body is truncated: it has {self._length} of {expected} bytes",
             )
 
-    def _take_bytes(self, size: int) -> bytes:
+    def _take_bytes(self, size: int) -> bytes | memoryview:
         parts = []
         self._unread_size -= size
         while size:
@@ -195,4 +188,23 @@ class BodyReader:
                 self._chunks.appendleft(chunk[size:])
             parts.append(chunk[:size])
             size -= len(parts[-1])
-        return b"".join(parts)
+        return parts[0] if len(parts) == 1 else b"".join(parts)
+
+
+def _decode_votes(header: BodyHeader, data: bytes | memoryview, images: range) -> Rows:
+    """Return one block's rows [finding, byte]; raise ApiError for an invalid range."""
+    rows = np.empty((header.shape[1], votes.get_row_size(len(images))), np.uint8)
+    if len(header.finding_indices) < len(rows):
+        # The vote digest must not depend on whether the sender omitted its abstained rows.
+        rows[:] = votes.build_abstained_row(len(images))
+    fill_rows(data, np.array(header.finding_indices, np.int64), rows, rows.shape[1])
+    if votes.select_version_1(ranges := votes.get_ranges(rows)).any():
+        raise create_upgrade_error("the body has vote version 1, which understates rare findings")
+    _, stops = votes.decode_ranges(ranges)
+    if (is_invalid := stops > votes.MAX_POSITION).any():
+        raise ApiError(
+            ErrorCode.INVALID_VALUE,
+            f"the range of column {is_invalid.argmax()} in the block from row {images.start} "
+            f"is invalid; expected start <= stop <= {votes.MAX_POSITION}",
+        )
+    return rows

@@ -7,7 +7,6 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from petrel.aggregation.vote_conversion import convert_ranges
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.teacher_files import build_labels_header
@@ -82,13 +81,6 @@ class ConvertingPipeline(Pipeline):
             values = await run_on_disk(self._load_body)
         except InvalidTag:
             raise NotDurableError("the disk damaged the body before its conversion") from None
-        # Vote version 2 would present the level of a saturated vote as the site's score.
-        self.reader.vote_version = self._source_reader.vote_version
-        if self.reader.vote_version == 1:
-            ranges = np.array(self._source_reader.vote_ranges)
-            self.reader.fixed_ranges = await run_on_cpu(
-                convert_ranges, ranges, len(values), self._mapping
-            )
         rows, columns = self._mapping.rows, self._mapping.columns
         await super().add_chunk(build_labels_header(len(rows), len(columns)), priority)
         step = CHUNK_CELL_COUNT // len(columns)

@@ -7,17 +7,19 @@ import asyncio
 import secrets
 import time
 from contextlib import AbstractAsyncContextManager, nullcontext
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import attempts, migrations, records
-from petrel.metadata.attempts import AlreadySaved, UploadRequest
+from petrel.metadata import records
+from petrel.metadata.cluster import migrations
 from petrel.metadata.records import Attempt, ProxySet, Round, Site
-from petrel.metadata.rounds import get_limits, get_newest_round
-from petrel.metadata.schedule import RETRY_TIME
+from petrel.metadata.rounds import attempts
+from petrel.metadata.rounds.attempts import AlreadySaved, UploadRequest
+from petrel.metadata.rounds.queries import get_limits, get_newest_round
+from petrel.metadata.rounds.schedule import RETRY_TIME
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
     ApiError,
@@ -27,24 +29,28 @@ from petrel.protocol.errors import (
     StorageFullError,
 )
 from petrel.protocol.messages import PROXY_SET_HEADER, UploadProgress
-from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
+from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, create_upgrade_error, get_max_body_size
 from petrel.protocol.votes import get_rounding_phase
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.fragments.reader import FragmentReader
-from petrel.server.methods import UploadOutcome
+from petrel.server.logs import bind_task_name
+from petrel.server.methods.uploads import UploadOutcome
 from petrel.server.processes.channel import WorkerLostError
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.server.upload.activity import ActivityMonitor
-from petrel.server.upload.adoption import read_slices
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.lost_attempts import LOSS_ERROR_CODES, LostAttempts
 from petrel.server.upload.messages import AttemptPlan, BodyDescription, StoragePlan, UploadActivity
+from petrel.server.upload.prefix_recovery import read_slices
 from petrel.server.upload.saving import UploadSaver
 from petrel.server.upload.session import create_missing_upload_error
 from petrel.server.upload.writer import AttemptWriter
 from petrel.storage.encryption import Keyring
+
+# An attempt of this age has shown whether its sender or the cluster limits it.
+NEW_ATTEMPT_SECONDS = 1.0
 
 logger = structlog.get_logger()
 
@@ -58,7 +64,7 @@ class Registering:
 
 @dataclass(frozen=True)
 class Storing:
-    """The attempt is live. It may adopt the stripes of `predecessor`."""
+    """The attempt is live. It may reuse the stripes of `predecessor`."""
 
     site_index: int
     plan: StoragePlan
@@ -82,6 +88,7 @@ class LocalAttempt:
     writer: AttemptWriter
     state: Registering | Storing | AlreadySaved | Saving | Aborted
     id: str
+    started_at: float = field(default_factory=time.monotonic)
 
 
 class Gateway:
@@ -107,17 +114,29 @@ class Gateway:
         self._attempts: dict[str, LocalAttempt] = {}
         """By ID, from before the registration until the writer has ended the attempt."""
         self._id_prefix = secrets.token_hex(4)
-        """It tells this process's attempts from those that a restart has lost."""
+        """It tells this process's attempts from those of other tasks and of earlier processes."""
         self._lost_attempts = LostAttempts()
         self._has_loaded_retries = False
         self.is_stopping = False
         """The attempts that a stop ends must stay live, so that the close waits for their sites."""
-        self._activity = ActivityMonitor(self._end_attempts_of)
+        self._activity = ActivityMonitor(self._id_prefix, self._end_attempts_of)
         self._conversion_lock = asyncio.Lock()
         """A body of another proxy set is in memory as a whole while it is converted."""
 
     def has_attempts(self) -> bool:
         return bool(self._attempts)
+
+    def count_admitted_uploads(self) -> int:
+        """Count the attempts that wait for the cluster, or may soon; not those of slow senders."""
+        min_started_at = time.monotonic() - NEW_ATTEMPT_SECONDS
+        count = sum(
+            attempt.started_at > min_started_at or isinstance(attempt.state, (Registering, Saving))
+            for attempt in self._attempts.values()
+        )
+        return min(len(self._attempts), count + self.count_waiting_uploads())
+
+    def has_attempt(self, attempt_id: str) -> bool:
+        return attempt_id in self._attempts
 
     def count_waiting_uploads(self) -> int:
         """Return the count of the last `measure_activity`."""
@@ -176,10 +195,11 @@ class Gateway:
         writer: AttemptWriter,
         queue_seconds: float = 0,
         previous_id: str | None = None,
+        is_first_sdk: bool = False,
     ) -> UploadOutcome:
         """Register an attempt for `writer`, unless the key has a receipt. Raises ApiError.
 
-        A resumable upload then gets that receipt at once. The attempt may adopt the stripes of the
+        A resumable upload then gets that receipt at once. The attempt may reuse the stripes of the
         attempt `previous_id`, if that declared the same body.
         """
         self._saver.check_keys()
@@ -201,6 +221,11 @@ class Gateway:
         try:
             state = await self._register_attempt(attempt, previous_id)
             if isinstance(state, Storing):
+                if is_first_sdk and self._find_proxy_set(body).number > 0:
+                    raise create_upgrade_error(
+                        "the Content-Type and the default User-Agent are those of SDK 0.1.0, which "
+                        "names the newest proxy set for an array in any order"
+                    )
                 self._budget.check_attempt(request.site_name, min_length, attempt.id)
             elif body.is_resumable:
                 receipt = await self._saver.read_original_receipt(request, state, None)
@@ -236,15 +261,20 @@ class Gateway:
                 outcome = await self._saver.resolve_aborted_attempt(request)
         if isinstance(outcome, AlreadySaved):
             return await self._saver.read_original_receipt(request, outcome, sha256), True
-        logger.info("upload saved", site=request.site_name, round=request.round_number)
+        with bind_task_name(self._store.task):
+            logger.info("upload saved", site=request.site_name, round=request.round_number)
         return outcome, False
 
-    async def read_adoptable_slices(self, attempt_id: str, shards: range) -> list[memoryview]:
+    async def read_recoverable_slices(
+        self, attempt_id: str, stored_row_count: int | None, shards: range
+    ) -> list[memoryview]:
         """Return the predecessor's slices of `shards`, or none if one is unreadable."""
         state = self._get_attempt(attempt_id).state
         if not isinstance(state, Storing) or state.predecessor is None:
             return []
-        return await read_slices(self._fragments, state.predecessor, shards)
+        return await read_slices(
+            self._fragments, state.predecessor.select_rows(stored_row_count), shards
+        )
 
     async def suspend_holder(self, node_index: int) -> None:
         self._peers.suspend_node(node_index)
@@ -358,7 +388,7 @@ class Gateway:
         if previous is None:
             return Storing(site.index, plan, None)
         predecessor = self._planner.describe_attempt(round_, site.index, previous)
-        plan = replace(plan, adoptable_stripe_size=predecessor.layout.data_fragment_count)
+        plan = replace(plan, recoverable_stripe_size=predecessor.layout.data_fragment_count)
         return Storing(site.index, plan, predecessor)
 
     async def _plan_storage(
@@ -410,7 +440,7 @@ class Gateway:
         return proxy_set
 
     def _compute_body_digest(self, request: UploadRequest, body: BodyDescription) -> str | None:
-        """Without a declared SHA-256, nothing would verify adopted bytes."""
+        """Without a declared SHA-256, nothing would verify recovered bytes."""
         if body.sha256 is None:
             return None
         declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"

@@ -2,8 +2,8 @@
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.rounds import get_newest_round
-from petrel.metadata.schedule import RETRY_TIME
+from petrel.metadata.rounds.queries import get_newest_round
+from petrel.metadata.rounds.schedule import RETRY_TIME
 from petrel.protocol.errors import ErrorCode
 
 LOSS_ERROR_CODES = {ErrorCode.UNAVAILABLE, ErrorCode.NOT_DURABLE, ErrorCode.OUTCOME_UNKNOWN}

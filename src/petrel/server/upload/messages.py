@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.proxy_set import CellMapping
@@ -34,8 +35,8 @@ class StoragePlan:
     rounding_phase: int = 0
     mapping: CellMapping | None = None
     """From the body's proxy set to the round's, if they differ."""
-    adoptable_stripe_size: int | None = None
-    """The slices per stripe of an earlier attempt whose stripes this one may adopt."""
+    recoverable_stripe_size: int | None = None
+    """The slices per stripe of an earlier attempt whose stripes this one may reuse."""
 
 
 @dataclass(frozen=True)
@@ -52,8 +53,11 @@ class AttemptPlan:
 
 class StoredBody(NamedTuple):
     vote_digest: str
-    holders: frozenset[int]
-    """The nodes that have written, but not yet synced, all of their fragments."""
+    acknowledgements: Acknowledgements
+    """Of the nodes that have synced all of their fragments."""
+    vote_counts: list[int]
+    """Without abstentions, by finding of the round."""
+    stored_row_count: int | None
 
 
 class UploadActivity(NamedTuple):
@@ -71,7 +75,9 @@ class AttemptDecisions(Protocol):
 
     async def save_upload(self, attempt_id: str, sha256: str) -> tuple[bytes, bool]: ...
 
-    async def read_adoptable_slices(self, attempt_id: str, shards: range) -> list[memoryview]: ...
+    async def read_recoverable_slices(
+        self, attempt_id: str, stored_row_count: int | None, shards: range
+    ) -> list[memoryview]: ...
 
     async def record_end(self, attempt_id: str, cause: ErrorCode | None) -> None: ...
 

@@ -1,20 +1,18 @@
 """One attempt's data path, body -> slices -> stripes -> holders, within a worker's budgets."""
 
 import asyncio
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 from petrel.rpc.client import PeerClient
-from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.resources import ResourceBudget
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.messages import BodyDescription, StoragePlan, StoredBody
 from petrel.server.upload.outbox import Outboxes
-from petrel.server.upload.priority import ADMISSION_PRIORITY, Priority, PrioritySemaphore
+from petrel.server.upload.priority import Priority, PrioritySemaphore
 from petrel.server.upload.stripe_encoder import StripeEncoder
 from petrel.server.upload.stripe_writer import StripeWriter
 
@@ -23,10 +21,6 @@ Result = TypeVar("Result")
 # Per iteration of the event loop, which would otherwise serve every connection equally.
 # Less orders the uploads more strictly, but costs CPU time (journal/upload-path.md).
 INPUT_BYTES_PER_ITERATION = 2**20
-# What an upload's first read counts as, before its size is known.
-ADMISSION_BYTES = 2**18
-# Batches of one upload in transfer. With one, each batch would cost a round trip to the holders.
-MAX_TRANSFER_COUNT = 3
 # Encoding shards one at a time, between other work, finds the CPU caches cold.
 STEP_SHARD_COUNT = 8
 
@@ -49,11 +43,12 @@ class PipelineResources:
         self.peers = peers
         self.temporary_directory = temporary_directory
         self.suspend_holder = suspend_holder
-        self.outboxes = Outboxes(peers)
+        transfer_bytes = budget.transfer_bytes // budget.byte_worker_count
+        self.outboxes = Outboxes(peers, transfer_bytes // 3, budget.byte_worker_count)
         self.executor = BatchExecutor[Any](run_on_cpu, 1)
         self.free_buffer_bytes = budget.buffer_bytes // budget.byte_worker_count
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
-        self.transfer_slots = PrioritySemaphore(budget.transfer_bytes // budget.byte_worker_count)
+        self.transfer_slots = PrioritySemaphore(transfer_bytes)
 
     @property
     def waiting_count(self) -> int:
@@ -70,17 +65,21 @@ class Pipeline:
             plan.upload.layout.geometry, body.media_type, body.length, plan.rounding_phase
         )
         self._resources = resources
-        self._encoder = StripeEncoder(plan, resources.temporary_directory)
-        self._writer = StripeWriter(
-            resources.peers, resources.outboxes, plan.upload, resources.suspend_holder
-        )
-        self._transfers: deque[asyncio.Task[None]] = deque()
+        self._plan = plan
         self._charged_bytes = 0
+        self._select_rows(None)
 
-    async def wait_for_admission(self) -> None:
-        slots = self._resources.input_slots
-        await slots.acquire(ADMISSION_BYTES, ADMISSION_PRIORITY)
-        asyncio.get_running_loop().call_soon(slots.release, ADMISSION_BYTES)
+    @property
+    def stored_row_count(self) -> int | None:
+        return self._encoder.upload.layout.stored_row_count
+
+    def _select_rows(self, row_indices: list[int] | None) -> None:
+        """Precedes the first shard."""
+        resources = self._resources
+        self._encoder = StripeEncoder(self._plan, resources.temporary_directory, row_indices)
+        self._writer = StripeWriter(
+            resources.peers, resources.outboxes, self._encoder.upload, resources.suspend_holder
+        )
 
     async def add_chunk(self, chunk: bytes, priority: Priority) -> None:
         slots = self._resources.input_slots
@@ -92,16 +91,22 @@ class Pipeline:
             asyncio.get_running_loop().call_soon(slots.release, len(chunk))
 
     async def finish_body(self, priority: Priority) -> StoredBody:
-        """Return once enough holders have written their fragments."""
+        """Return once enough holders have synced their fragments."""
         self.reader.finish_body()
         await self._process_buffered_shards(priority)
-        await self._wait_for_transfers(0)
-        return StoredBody(self._encoder.vote_hasher.hexdigest(), frozenset(self._writer.holders))
+        return StoredBody(
+            self._encoder.vote_hasher.hexdigest(),
+            await self._writer.wait_until_durable(),
+            self._encoder.list_vote_counts(),
+            self.stored_row_count,
+        )
 
     def close(self) -> None:
         self._charge_buffer(0)
 
     async def _process_buffered_shards(self, priority: Priority) -> None:
+        if self.stored_row_count is None and (row_indices := self.reader.sparse_row_indices):
+            self._select_rows(row_indices)
         resources, encoder = self._resources, self._encoder
         may_accumulate = resources.free_buffer_bytes > 0
         while self.reader.has_shards(STEP_SHARD_COUNT if may_accumulate else 1):
@@ -128,22 +133,16 @@ class Pipeline:
         self._charged_bytes = size
 
     async def _transfer_batch(self, priority: Priority) -> None:
-        """Keep a few batches in transfer while the next one is received."""
+        """The transfer continues while the next batch is received."""
         slots, size = self._resources.transfer_slots, self._encoder.encoded_batch_size
-        await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
+        self._writer.check_holders()
         await slots.acquire(size, priority)
         try:
             stripes = await self._run_step(self._encoder.encode_batch)
         except BaseException:
             slots.release(size)
             raise
-        self._transfers.append(spawn_task(self._writer.write_stripes(stripes)))
-        self._transfers[-1].add_done_callback(lambda _: slots.release(size))
-
-    async def _wait_for_transfers(self, max_pending_count: int) -> None:
-        transfers = self._transfers
-        while transfers and (len(transfers) > max_pending_count or transfers[0].done()):
-            await transfers.popleft()
+        self._writer.submit_stripes(stripes, slots.release)
 
     async def _run_step(self, step: Callable[[], Result]) -> Result:
         """Only a step that waits for the disk runs in a thread.

@@ -3,7 +3,6 @@
 import asyncio
 import heapq
 import itertools
-import sys
 import time
 from collections import deque
 from collections.abc import Callable
@@ -18,8 +17,6 @@ MAX_OVERDUE_FRACTION = 1 / 8
 
 Priority = tuple[bool, int]
 """The lowest is served first."""
-ADMISSION_PRIORITY: Priority = (True, sys.maxsize)
-"""After every upload that has begun, in the order of arrival."""
 
 
 def get_priority(received_size: int, backlogged_size: int, remaining_size: int) -> Priority:

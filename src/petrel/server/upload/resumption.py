@@ -5,16 +5,15 @@ from petrel.metadata import records
 from petrel.protocol.errors import OutcomeUnconfirmedError, UnavailableError
 from petrel.rpc.connection import Payload
 from petrel.rpc.peers import Peers
-from petrel.server import methods
-from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.server.methods.uploads import RESUME_UPLOAD, ResumeRequest, UploadOutcome
 from petrel.server.processes.channel import WorkerLostError
-from petrel.server.upload.gateway import Gateway
+from petrel.server.upload.gateways import Gateways
 from petrel.server.upload.session import create_missing_upload_error
 from petrel.storage.encryption import Keyring
 
 
 class ResumeRouter:
-    def __init__(self, peers: Peers, gateway: Gateway, keyring: Keyring) -> None:
+    def __init__(self, peers: Peers, gateway: Gateways, keyring: Keyring) -> None:
         self._peers = peers
         self._gateway = gateway
         self._keyring = keyring
@@ -24,7 +23,8 @@ class ResumeRouter:
     ) -> int:
         """Return the node that writes a live attempt; raise UPLOAD_NOT_FOUND if none responds."""
         for attempt in snapshot.get(records.ATTEMPTS.select_round(round_number), site_name) or []:
-            if attempt.id == upload_id and attempt.gateway_index in self._peers.statuses:
+            status = self._peers.statuses.get(attempt.gateway_index)
+            if attempt.id == upload_id and status and not status.has_slow_link:
                 return attempt.gateway_index
         raise create_missing_upload_error()
 
@@ -35,7 +35,7 @@ class ResumeRouter:
             return await self._resume_locally(request, chunk)
         sealed = self._keyring.seal(f"resume/{request.upload_id}", chunk)
         try:
-            return await self._peers.call(gateway_index, methods.RESUME_UPLOAD, request, [sealed])
+            return await self._peers.call(gateway_index, RESUME_UPLOAD, request, [sealed])
         except UnavailableError as error:
             if request.offset is None:
                 raise

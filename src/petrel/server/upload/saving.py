@@ -1,27 +1,29 @@
-"""Turning written fragments into a receipt: the holders' syncs, and the commit."""
+"""Turning durable fragments into a receipt."""
 
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable
 from datetime import datetime
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from petrel.aggregation.inputs import MIN_IMAGE_SHARE
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import attempts
-from petrel.metadata.attempts import AlreadySaved, UploadRequest
-from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import ProxySet, SavedUpload
-from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError, OutcomeUnconfirmedError
+from petrel.metadata.recovery.high_water_marks import get_history_id
+from petrel.metadata.rounds import attempts
+from petrel.metadata.rounds.attempts import AlreadySaved, UploadRequest
+from petrel.protocol.errors import ApiError, ErrorCode, OutcomeUnconfirmedError
 from petrel.protocol.messages import Receipt
-from petrel.rpc.peers import Peers
-from petrel.rpc.tasks import FanOut
-from petrel.server import methods
+from petrel.protocol.sparse_votes import (
+    describe_sparse_findings,
+    select_sparse_findings,
+)
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import StoredUpload
 from petrel.server.upload.messages import StoredBody
-from petrel.server.upload.stripe_writer import create_holder_error
 from petrel.storage.encryption import Keyring
 
 Outcome = TypeVar("Outcome")
@@ -32,7 +34,6 @@ class UploadSaver:
 
     def __init__(
         self,
-        peers: Peers,
         store: MetadataStore,
         proxy_sets: ProxySets,
         receipts: Receipts,
@@ -40,7 +41,6 @@ class UploadSaver:
         keys: ClusterKeys,
         get_time: Callable[[], datetime],
     ) -> None:
-        self._peers = peers
         self._store = store
         self._proxy_sets = proxy_sets
         self._receipts = receipts
@@ -62,7 +62,6 @@ class UploadSaver:
         body: StoredBody,
     ) -> bytes | AlreadySaved:
         """Return the receipt, unless another attempt has saved the idempotency key."""
-        acknowledgements = await self._sync_holders(upload, body.holders)
         # The receipt counts only if its round is still the open one.
         current = self._proxy_sets.get_current_set()
         image_share, scored_set_number = await self._find_scored_set(request, proxy_set_id, current)
@@ -74,6 +73,12 @@ class UploadSaver:
             sha256,
             self._get_time(),
             None if current.id == proxy_set_id else current.id,
+            history_id=get_history_id(self._store.snapshot),
+        )
+        scorable_count = current.image_count * max(image_share, MIN_IMAGE_SHARE)
+        sparse = select_sparse_findings(current.findings, body.vote_counts, scorable_count)
+        unsigned = replace(
+            unsigned, sparse_findings=tuple(sparse), warning=describe_sparse_findings(sparse)
         )
         document = msgspec.json.encode(self._keys.sign_document(unsigned))
         saved = SavedUpload(
@@ -87,10 +92,15 @@ class UploadSaver:
             body.vote_digest,
             scored_set_number,
             image_share,
+            body.stored_row_count,
         )
         try:
             earlier = await self._store.run_optimistic_transaction(
-                attempts.commit_attempt, request, saved, acknowledgements, upload.layout.is_durable
+                attempts.commit_attempt,
+                request,
+                saved,
+                body.acknowledgements,
+                upload.layout.is_durable,
             )
         except OutcomeUnconfirmedError:
             raise
@@ -110,10 +120,12 @@ class UploadSaver:
     ) -> tuple[float, int]:
         """Return the scored set's share of the images of `current`, and its number.
 
-        The SDK converts scores on the accepted set, so the body's set may be a larger one.
+        The SDK converts scores to the round's set, so the body's set may be a larger one.
         """
         sets = self._proxy_sets
-        candidates = sets.get_accepted_set(request.site_name), sets.find_set(proxy_set_id)
+        number = request.scored_set_number
+        scored = sets.get_scored_set(request.site_name) if number is None else sets.get_set(number)
+        candidates = scored, sets.find_set(proxy_set_id)
         return min([(await sets.load_image_share(s, current), s.number) for s in candidates if s])
 
     async def find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:
@@ -157,20 +169,3 @@ class UploadSaver:
                 f"this idempotency key saved a different body in round {saved.round_number}",
             )
         return receipt.encode_for_retry()
-
-    async def _sync_holders(self, upload: StoredUpload, holders: Set[int]) -> Acknowledgements:
-        """Return once the upload is durable; later acknowledgements are added to the result."""
-
-        async def sync_holder(node_index: int) -> int:
-            extents = [stripe.extent for stripe in upload.layout.list_stripes(node_index)]
-            request = methods.SyncRequest(upload.name, extents)
-            return await self._peers.call(node_index, methods.SYNC_FRAGMENTS, request)
-
-        syncs = FanOut({node_index: sync_holder(node_index) for node_index in holders})
-        if await syncs.wait_until(lambda: upload.layout.is_durable(syncs.results)):
-            return syncs.results
-        for node_index, error in syncs.errors.items():
-            # Healthy holders delete the fragments of an aborted attempt, which any site can cause.
-            if not isinstance(error, NotFoundError):
-                self._peers.suspend_node(node_index)
-        raise create_holder_error(upload.name, holders, syncs.errors)

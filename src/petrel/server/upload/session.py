@@ -35,11 +35,12 @@ class UploadSession:
         self.active_at = time.monotonic()
         self.received_at: float | None = None
         """When the body was complete."""
-        self.may_adopt = plan.storage is not None and bool(plan.storage.adoptable_stripe_size)
+        self.may_recover_prefix = plan.storage is not None and bool(
+            plan.storage.recoverable_stripe_size
+        )
         self._report_end = report_end
         self._final_error: ErrorRecord | None = None
         self._wait_seconds = plan.wait_seconds
-        self._is_admitted = False
         self._backlogged_size = 0
         self._unverified_content_id: str | None = None
         self._sha256 = hashlib.sha256()
@@ -65,13 +66,6 @@ class UploadSession:
         """Return for how long the cluster, and not the sender, has delayed this upload."""
         step_seconds = now - self.active_at if self.is_busy else 0
         return self._wait_seconds + (step_seconds if step_seconds >= MIN_WAIT_SECONDS else 0)
-
-    async def wait_for_admission(self) -> None:
-        """Wait, once, until no upload that has begun needs the worker. Raises ApiError."""
-        async with self.continue_at(self.offset):
-            if self.pipeline is not None and not self._is_admitted:
-                await self.pipeline.wait_for_admission()
-            self._is_admitted = True
 
     def track_content(self, content_id: str | None, is_complete: bool) -> None:
         """Call it before each chunk of a resumable upload. Raises UPLOAD_NOT_FOUND.

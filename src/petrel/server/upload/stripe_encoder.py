@@ -13,6 +13,7 @@ from petrel.protocol.votes import Rows
 from petrel.server.upload.messages import StoragePlan
 from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
+from petrel.storage.sparse_slices import join_rows
 from petrel.storage.stripe_code import Buffer, Slices
 
 # Of slices. A batch costs one request and one write per holder, whatever its size.
@@ -25,11 +26,18 @@ EncodedStripe = tuple[Stripe, list[Buffer]]
 class StripeEncoder:
     """A batch is a few consecutive stripes. Its slices are in memory until `spill_batch`."""
 
-    def __init__(self, plan: StoragePlan, temporary_directory: Path) -> None:
+    def __init__(
+        self, plan: StoragePlan, temporary_directory: Path, row_indices: list[int] | None
+    ) -> None:
+        """With `row_indices`, all other rows must have only abstentions, and are not stored."""
         self.vote_hasher = create_vote_hasher(plan.round_secret)
+        self.upload = upload = plan.upload.select_rows(len(row_indices) if row_indices else None)
         self._plan = plan
-        self._upload = upload = plan.upload
         self._geometry = upload.layout.geometry
+        self._is_stored = np.full(self._geometry.finding_count, not row_indices)
+        self._is_stored[row_indices or []] = True
+        self._vote_counts = np.zeros(self._is_stored.sum(), np.int64)
+        """By stored row."""
         self._temporary_directory = temporary_directory
         self._sample_parts: list[Rows] = []
         self._reference_parts: list[Rows] = []
@@ -60,14 +68,18 @@ class StripeEncoder:
 
     @property
     def encoded_batch_size(self) -> int:
-        return sum(len(stripe.nodes) * stripe.extent.size for stripe in self._stripes)
+        """The size of all fragments that `encode_batch` will return."""
+        samples = self.upload.layout.stripes[-1:] if self._has_last_shard else []
+        return sum(len(stripe.nodes) * stripe.extent.size for stripe in self._stripes + samples)
 
     def add_shard(self, shard_index: int, rows: Rows) -> None:
         """Take the shards in order, while the batch is not complete."""
-        layout, geometry = self._upload.layout, self._geometry
-        plaintext = rows.reshape(-1).data
-        self.vote_hasher.update(plaintext)
+        layout, geometry = self.upload.layout, self._geometry
+        self.vote_hasher.update(rows.reshape(-1).data)
+        if layout.stored_row_count is not None:
+            rows = rows[self._is_stored]
         images = geometry.get_image_range(shard_index)
+        geometry.vote_format.count_votes(rows, len(images), self._vote_counts)
         self._sample_parts += self._extract_votes(rows, images, self._plan.sample_indices)
         if (reference_indices := self._plan.reference_indices) is not None:
             self._reference_parts += self._extract_votes(rows, images, reference_indices)
@@ -81,15 +93,19 @@ class StripeEncoder:
         start = position * layout.padded_slice_size
         stop = self._stripe_size if self._has_last_shard else start + layout.padded_slice_size
         padded = self._buffers[-1].data[start:stop]
-        self._upload.cipher.encrypt_padded(shard_index, plaintext, padded)
+        self.upload.cipher.encrypt_padded(shard_index, self._build_plaintext(rows), padded)
         if self._spill_file is not None:
             with translate_disk_errors():
                 self._spill_file.write(padded)
             self._buffers.clear()
 
+    def list_vote_counts(self) -> list[int]:
+        counts = iter(self._vote_counts.tolist())
+        return [next(counts) if is_stored else 0 for is_stored in self._is_stored]
+
     def spill_batch(self) -> None:
         """Until the next batch, the other methods wait for the disk too."""
-        filled_size = self._shard_count * self._upload.layout.padded_slice_size
+        filled_size = self._shard_count * self.upload.layout.padded_slice_size
         content = b"".join(buffer.data for buffer in self._buffers)
         with translate_disk_errors():
             self._spill_file = TemporaryFile(dir=self._temporary_directory)  # noqa: SIM115
@@ -107,15 +123,20 @@ class StripeEncoder:
         self._start_batch()
         return [*batch, self._encode_sample()] if self._has_last_shard else batch
 
+    def _build_plaintext(self, stored_rows: Rows) -> memoryview:
+        if self.upload.layout.stored_row_count is None:
+            return stored_rows.reshape(-1).data
+        return join_rows(stored_rows, self._is_stored)
+
     def _encode_sample(self) -> EncodedStripe:
         slice_index = self._geometry.sample_slice_index
-        stripe, _ = self._upload.layout.locate_slice(slice_index)
+        stripe, _ = self.upload.layout.locate_slice(slice_index)
         vote_format = self._geometry.vote_format
         sample = vote_format.build_sample(self._sample_parts)
         if self._reference_parts:
             reference = vote_format.build_sample(self._reference_parts, like=sample)
             sample = np.concatenate([sample, reference], axis=-1)
-        ciphertext = self._upload.cipher.encrypt_slice(slice_index, sample.reshape(-1).data)
+        ciphertext = self.upload.cipher.encrypt_slice(slice_index, self._build_plaintext(sample))
         return stripe, stripe.code.encode(ciphertext)
 
     def _extract_votes(self, rows: Rows, images: range, indices: Indices) -> list[Rows]:

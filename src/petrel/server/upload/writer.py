@@ -12,15 +12,12 @@ from msgspec.structs import replace
 from petrel.protocol.errors import ErrorCode, ErrorRecord
 from petrel.protocol.messages import UploadProgress
 from petrel.rpc.tasks import spawn_task
-from petrel.server.methods import ResumeRequest, UploadOutcome
-from petrel.server.upload.adoption import restore_body
+from petrel.server.methods.uploads import ResumeRequest, UploadOutcome
 from petrel.server.upload.conversion import ConvertingPipeline
 from petrel.server.upload.messages import AttemptDecisions, AttemptPlan, StoredBody, UploadActivity
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
+from petrel.server.upload.prefix_recovery import restore_body
 from petrel.server.upload.session import UploadSession, create_missing_upload_error
-
-# So many uploads begin at once, which lets slow senders start early. Each holds up to 1 MiB.
-MAX_UNQUEUED_SESSION_COUNT = 48
 
 logger = structlog.get_logger()
 
@@ -53,11 +50,6 @@ class AttemptWriter:
         session = self._sessions[plan.attempt_id] = UploadSession(plan, pipeline, report_end)
         return session.get_progress()
 
-    async def admit_body(self, session: UploadSession) -> None:
-        """Precedes the first read of a body, which waits in its socket under overload."""
-        if session.offset == 0 and len(self._sessions) > MAX_UNQUEUED_SESSION_COUNT:
-            await session.wait_for_admission()
-
     async def append_chunk(
         self,
         session: UploadSession,
@@ -68,13 +60,13 @@ class AttemptWriter:
     ) -> UploadOutcome:
         """Take the bytes at `offset`; after the last ones, return the receipt.
 
-        With `may_advance`, adopted stripes may move the offset past the chunk.
+        With `may_advance`, recovered stripes may move the offset past the chunk.
         """
         async with session.continue_at(offset):
             await session.add_chunk(chunk)
             if not is_last:
-                if may_advance and session.may_adopt:
-                    await self._adopt_stripes(session)
+                if may_advance and session.may_recover_prefix:
+                    await self._recover_prefix(session)
                 return UploadOutcome(session.get_progress())
             sha256 = session.verify_digest()
             receipt, is_retry = await self._gateway.save_upload(session.plan.attempt_id, sha256)
@@ -105,27 +97,33 @@ class AttemptWriter:
     async def end_attempt(self, attempt_id: str, error: ErrorRecord | None) -> None:
         await self.get_session(attempt_id).end_after_chunk(error)
 
-    async def poll_sessions(self, idle_timeout_seconds: float) -> UploadActivity:
-        """End the sessions that have been idle for the timeout, and describe the others."""
+    async def poll_sessions(self, id_prefix: str, idle_timeout_seconds: float) -> UploadActivity:
+        """End one gateway's sessions that have been idle for the timeout; describe its others."""
         now = time.monotonic()
-        for session in list(self._sessions.values()):
-            if not session.is_busy and session.active_at < now - idle_timeout_seconds:
+        for attempt_id, session in list(self._sessions.items()):
+            if (
+                attempt_id.startswith(id_prefix)
+                and not session.is_busy
+                and session.active_at < now - idle_timeout_seconds
+            ):
                 session.end()
-        active = [s for s in self._sessions.values() if s.pipeline and s.is_active(now)]
+        own = (s for attempt_id, s in self._sessions.items() if attempt_id.startswith(id_prefix))
+        active = [s for s in own if s.pipeline and s.is_active(now)]
         return UploadActivity(
             self._resources.waiting_count,
             max((session.get_wait_seconds(now) for session in active), default=None),
             min((s.received_at for s in active if s.received_at), default=None),
         )
 
-    async def _adopt_stripes(self, session: UploadSession) -> None:
+    async def _recover_prefix(self, session: UploadSession) -> None:
         plan, offset = session.plan, session.offset
         if session.pipeline is None or not session.pipeline.reader.can_restore:
             return
-        assert plan.storage is not None and plan.storage.adoptable_stripe_size is not None
-        session.may_adopt = False
-        read_slices = partial(self._gateway.read_adoptable_slices, plan.attempt_id)
-        reader, stripe_size = session.pipeline.reader, plan.storage.adoptable_stripe_size
+        assert plan.storage is not None and plan.storage.recoverable_stripe_size is not None
+        session.may_recover_prefix = False
+        row_count = session.pipeline.stored_row_count  # The predecessor had the same body.
+        read_slices = partial(self._gateway.read_recoverable_slices, plan.attempt_id, row_count)
+        reader, stripe_size = session.pipeline.reader, plan.storage.recoverable_stripe_size
         async for chunk in restore_body(read_slices, stripe_size, reader, offset):
             await session.add_chunk(chunk)
         logger.info("stripes adopted", site=plan.site_name, size=session.offset - offset)

@@ -1,4 +1,4 @@
-"""The part of the HTTP server that runs in a byte worker. It knows no route.
+"""The part of the HTTP server that runs in a byte worker. It decides no answer.
 
 It forwards each request's head to the node, whose handler then tells it what to do with the body.
 """

@@ -1,12 +1,29 @@
 """What a frontend and its node tell each other about a request."""
 
+from collections.abc import Hashable, Mapping
 from typing import NamedTuple, Protocol
 
-from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.protocol.credentials import hash_token
+from petrel.server.methods.uploads import ResumeRequest, UploadOutcome
 
 FILE_BLOCK_BYTES = 2**20
 
 Headers = list[tuple[str, str]]
+
+
+class Hold(NamedTuple):
+    """The worker repeats the request with this, after `seconds` or a release of `topic`."""
+
+    topic: str
+    seconds: float
+    read_count: int
+    """The node's `started_read_count` when it first received the request."""
+    list_revision: int
+    """That of the node list at the same time."""
+    is_expired: bool
+
+    def get_batch_key(self) -> Hashable:
+        return self.list_revision, self.is_expired
 
 
 class RequestHead(NamedTuple):
@@ -22,6 +39,9 @@ class RequestHead(NamedTuple):
     queue_seconds: float
     sent_after: float
     """A monotonic time before which the client cannot have sent the request."""
+    hold: Hold | None = None
+    shared_tokens: tuple[str, ...] = ()
+    """If the head stands for the equal requests of several sites, their tokens' digests."""
 
 
 class Response(NamedTuple):
@@ -30,6 +50,16 @@ class Response(NamedTuple):
     body: bytes = b""
     is_last: bool = False
     """Whether the connection closes after it."""
+
+
+class ExcludedTokens(NamedTuple):
+    """A shared request has no answer, because these of its tokens need their own."""
+
+    digests: list[str]
+
+
+Answer = Response | Hold | None
+"""None if the handler has had the worker send a file."""
 
 
 class FileRange(NamedTuple):
@@ -53,7 +83,7 @@ class ResumedContent(NamedTuple):
 class NodeRequests(Protocol):
     """The methods of `RequestServer` that a frontend calls."""
 
-    async def handle_request(self, head: RequestHead) -> Response | None: ...
+    async def handle_request(self, head: RequestHead) -> Answer | ExcludedTokens: ...
 
     async def read_file_block(self, key: str, block_index: int) -> bytes: ...
 
@@ -66,3 +96,8 @@ class ResumeRoutes(Protocol):
     async def resume_upload(
         self, gateway_index: int, request: ResumeRequest, chunk: bytes
     ) -> UploadOutcome: ...
+
+
+def hash_bearer_token(headers: Mapping[str, str]) -> str | None:
+    scheme, _, token = headers.get("Authorization", "").partition(" ")
+    return hash_token(token.strip()) if scheme.lower() == "bearer" else None

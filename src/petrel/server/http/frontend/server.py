@@ -19,6 +19,7 @@ from petrel.protocol.errors import (
 from petrel.rpc.tasks import spawn_task
 from petrel.server.http.block_cache import BlockCache
 from petrel.server.http.frontend.head_limits import check_head_limits
+from petrel.server.http.frontend.held_requests import HeldRequests
 from petrel.server.http.frontend.messages import (
     FILE_BLOCK_BYTES,
     FileRange,
@@ -28,6 +29,7 @@ from petrel.server.http.frontend.messages import (
     ResumedContent,
 )
 from petrel.server.http.frontend.open_request import OpenRequest
+from petrel.server.http.frontend.shared_requests import SharedRequests
 from petrel.server.http.frontend.upload_bodies import UploadReceiver
 from petrel.server.http.responses import create_internal_error_response, create_problem_response
 from petrel.server.listener.acceptor import AcceptedSocket
@@ -35,7 +37,7 @@ from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUN
 from petrel.server.listener.handshake_queue import HandshakeQueue
 from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
 from petrel.server.listener.tls import TlsTransport
-from petrel.server.methods import UploadOutcome
+from petrel.server.methods.uploads import UploadOutcome
 
 # Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
 READ_BUFFER_BYTES = 2**16
@@ -60,6 +62,8 @@ class Frontend:
         self._handshakes = HandshakeQueue(registry, self._start_connection, self._report_delay)
         self._request_ids = itertools.count()
         self._requests: dict[int, OpenRequest] = {}
+        self._shared_requests = SharedRequests(node, self._request_ids)
+        self._held_requests = HeldRequests()
         self._file_blocks = BlockCache()
         spawn_task(self._handshakes.run())
 
@@ -70,6 +74,13 @@ class Frontend:
         """Give active requests a moment first."""
         self._server.pre_shutdown()
         await self._server.shutdown(SHUTDOWN_TIMEOUT_SECONDS)
+
+    async def abort_connections(self) -> None:
+        for connection in list(self._registry.connections):
+            connection.abort()
+
+    async def release_requests(self, topic: str) -> None:
+        self._held_requests.release_requests(topic)
 
     async def assign_client(self, request_id: int, client: str) -> None:
         self._get_request(request_id).connection.assign_client(client)
@@ -109,9 +120,13 @@ class Frontend:
                 spawn_task(read_cached(offset + FILE_BLOCK_BYTES))
             return await read_cached(offset)
 
-        await self._get_request(request_id).stream_range(
-            head, file, read_block, idle_timeout_seconds
-        )
+        async def send_file(source: OpenRequest) -> None:
+            await source.stream_range(head, file, read_block, idle_timeout_seconds)
+
+        if self._shared_requests.has_request(request_id):
+            await self._shared_requests.send_file(request_id, send_file)
+        else:
+            await send_file(self._get_request(request_id))
 
     def _get_request(self, request_id: int) -> OpenRequest:
         if (request := self._requests.get(request_id)) is None:
@@ -121,7 +136,9 @@ class Frontend:
     def _report_delay(self, delay_seconds: float) -> None:
         spawn_task(self._node.record_queue_delay(delay_seconds))
 
-    def _start_connection(self, accepted: socket.socket, queue_seconds: float) -> None:
+    def _start_connection(
+        self, accepted: socket.socket, source_host: str, queue_seconds: float
+    ) -> None:
         http_protocol = _HttpProtocol(
             self._server,
             loop=asyncio.get_running_loop(),
@@ -133,6 +150,7 @@ class Frontend:
         PublicConnection(
             self._registry,
             accepted,
+            source_host,
             queue_seconds,
             self._tls_context,
             http_protocol,
@@ -186,8 +204,9 @@ class Frontend:
             connection.queue_seconds,
             connection.answered_at,
         )
+        forward_request = partial(self._shared_requests.forward_request, source=source)
         try:
-            return await self._node.handle_request(head)
+            return await self._held_requests.fetch_response(head, forward_request)
         except ApiError:
             # The node has ended. Any status would claim to know whether the request took effect.
             source.abort_connection()

@@ -11,7 +11,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.http import digests
 from petrel.server.http.frontend.messages import ResumedContent, ResumeRoutes
 from petrel.server.http.frontend.open_request import OpenRequest
-from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.server.methods.uploads import ResumeRequest, UploadOutcome
 from petrel.server.upload.writer import AttemptWriter
 
 Result = TypeVar("Result")
@@ -29,7 +29,6 @@ class UploadReceiver:
     ) -> UploadOutcome:
         """Receive the whole body of an attempt of this worker."""
         writer, session = self._writer, self._writer.get_session(attempt_id)
-        await writer.admit_body(session)
         source.accept_body(is_stored=session.pipeline is not None)
         while chunk := await source.read_chunk(idle_timeout_seconds):
             await writer.append_chunk(session, session.offset, chunk, is_last=False)
@@ -65,8 +64,6 @@ class UploadReceiver:
             )
         if offset + (source.request.content_length or 0) > length:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
-        if is_local and offset == 0:
-            await self._writer.admit_body(self._writer.get_session(upload_id))
         source.accept_body(is_stored=True)
         content_id = None if declared_sha256 is None else secrets.token_hex(8)
         content_hash, is_complete = hashlib.sha256(), False

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import AsyncIterator
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.operator_requests import (
+from petrel.metadata.access.operator_requests import (
     MAX_RECENT_ACTION_COUNT,
     RECENT_ACTIONS,
     get_action_count,

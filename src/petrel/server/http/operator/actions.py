@@ -3,13 +3,15 @@
 import secrets
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from copy import copy
 from datetime import datetime
 from typing import Any, TypeVar
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction, get_table_path
-from petrel.metadata import operator_requests, records
-from petrel.metadata.authorization import (
+from petrel.metadata import records
+from petrel.metadata.access import operator_requests
+from petrel.metadata.access.authorization import (
     authorize_read,
     authorize_writes,
     invalidate_challenge,
@@ -17,10 +19,10 @@ from petrel.metadata.authorization import (
     is_current_challenge,
     refuse_probe,
 )
-from petrel.metadata.revoked_tokens import record_token_deletions
-from petrel.protocol.cluster_key import PROOF_HEADER
+from petrel.metadata.access.revoked_tokens import record_token_deletions
 from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
-from petrel.protocol.request_ids import ACTION_COUNT_HEADER
+from petrel.protocol.operator.cluster_key import PROOF_HEADER
+from petrel.protocol.operator.request_ids import ACTION_COUNT_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
 from petrel.server.http.operator.action_counts import ActionCountHistory
@@ -47,6 +49,12 @@ class OperatorActions:
         self.get_time = get_time
         self.count_history = ActionCountHistory(store)
         self._pacer = ActionPacer()
+
+    def select_task(self, store: MetadataStore) -> "OperatorActions":
+        """Return the actions on the task of `store`. All tasks share one order and one pace."""
+        actions = copy(self)
+        actions.store = store
+        return actions
 
     async def run_request(
         self, caller: Caller | None, handle_request: Callable[[], Awaitable[Result]]
@@ -116,7 +124,8 @@ class OperatorActions:
                     result = decide(transaction, *arguments, caller.name, now)
                 except NotFoundError:
                     # The refusal of a current proof keeps a delayed enrolment from committing.
-                    if records.SITES.path in map(get_table_path, transaction.key_conditions):
+                    read_paths = map(get_table_path, transaction.key_conditions)
+                    if records.SITES.get_path(snapshot.task) in read_paths:
                         refuse_probe(snapshot, challenge)
                     raise
                 # Copies of an expired proof that change nothing must postpone no other request.

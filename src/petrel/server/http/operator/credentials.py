@@ -4,9 +4,12 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import keys, migrations, operator_recovery, records, revoked_tokens
-from petrel.protocol.admin_messages import KeyGeneration, KeyStaging, Sha256
+from petrel.metadata import records
+from petrel.metadata.access import keys, operator_recovery, revoked_tokens
+from petrel.metadata.cluster import migrations
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.operator.access import KeyGeneration, KeyStaging
+from petrel.protocol.operator.fields import Sha256
 from petrel.protocol.signing_keys import SigningKey
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller

@@ -6,8 +6,8 @@ from pathlib import PurePath
 
 from aiohttp import web
 
-from petrel.protocol.cluster_problems import Reachability
 from petrel.protocol.errors import NotFoundError
+from petrel.protocol.operator.problems import Reachability
 from petrel.rpc.peers import Peers
 from petrel.server.health import NodeHealth
 from petrel.server.http.access import PUBLIC
@@ -34,6 +34,11 @@ class DashboardHandlers:
 
     @route("GET", "/", PUBLIC, responses={200: PAGE})
     async def get_root_page(self) -> web.Response:
+        """The same as /dashboard."""
+        return await self.get_dashboard()
+
+    @route("GET", "/dashboard/", PUBLIC, responses={200: PAGE})
+    async def get_directory_page(self) -> web.Response:
         """The same as /dashboard."""
         return await self.get_dashboard()
 

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.proxy_sets import set_description
-from petrel.metadata.reference_labels import replace_reference_labels
-from petrel.metadata.rounds import RoundRule, get_newest_round
-from petrel.protocol.admin_messages import FindingReport
+from petrel.metadata.proxy_sets.reference_labels import replace_reference_labels
+from petrel.metadata.proxy_sets.updates import set_description
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round
 from petrel.protocol.errors import ConflictError, InvalidInputError
 from petrel.protocol.names import match_findings
+from petrel.protocol.operator.status import FindingReport
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.reference_labels import (
     NEGATIVE,
@@ -56,7 +56,7 @@ class FindingHandlers:
         """Each finding's roster size and quorum in the newest round."""
         snapshot = await self.store.read_snapshot()
         findings = self.proxy_sets.get_current_set().findings
-        return reports.describe_unpublished_findings(snapshot, findings, self.rule)
+        return reports.describe_unpublished_findings(snapshot, findings, self.rule, {})
 
     @operator_route("GET", "reference-labels")
     async def count_reference_labels(self) -> ReferenceLabelsReport:

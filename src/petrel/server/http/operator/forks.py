@@ -1,26 +1,30 @@
 """The operator API for a history that the cluster lost."""
 
+import secrets
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, convert
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import forks, records, revoked_tokens
-from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.rounds import RoundRule, list_rounds
-from petrel.protocol.admin_messages import (
+from petrel.metadata import records
+from petrel.metadata.access import revoked_tokens
+from petrel.metadata.recovery import forks
+from petrel.metadata.recovery.high_water_marks import find_lost_history, get_marks_after
+from petrel.metadata.recovery.lost_history import estimate_fork, extend_estimate
+from petrel.metadata.recovery.recoveries import HISTORY_ID_BYTES, acknowledge_fork
+from petrel.metadata.rounds.queries import RoundRule, list_rounds
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.operator.fields import Ordinal, VersionOrZero
+from petrel.protocol.recovery.forks import (
     Fork,
     ForkAcknowledgement,
     ForkAssumptions,
     ForkReport,
     LostHistory,
-    Ordinal,
     RevokedTokens,
-    VersionOrZero,
 )
-from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.retractions import list_retractions
 from petrel.server.cluster_keys import ClusterKeys
@@ -51,19 +55,27 @@ class ForkHandlers:
 
     @operator_route("POST", "fork/assess")
     async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
-        """The same report, with the cluster directory's witnesses. It changes nothing."""
+        """The same report, with the cluster directory's lists. It changes nothing."""
         return await self._create_report(body, self.actions.get_time())
 
     @operator_route("POST", "fork/acknowledge")
     async def acknowledge_fork(self, caller: Caller, body: ForkAcknowledgement) -> LostHistory:
         """Record the fork's versions as lost, and resume publication past their numbers."""
-        report = await self._create_report(body, body.assessed_at or self.actions.get_time())
+        assumptions = convert(body, ForkAssumptions, from_attributes=True)
+        report = await self._create_report(assumptions, body.assessed_at or self.actions.get_time())
         if report is not None and report.fork.seen_version == body.seen_version:
             if body.generation is not None:
                 await self.keys.require_on_nodes(body.generation.fingerprint)
             retractions = await list_retractions(self.archive, self.store.snapshot)
+            history_id = secrets.token_hex(HISTORY_ID_BYTES)
             await self.actions.run_action(
-                caller, forks.acknowledge_fork, report, body.generation, self.rule, retractions
+                caller,
+                acknowledge_fork,
+                report,
+                history_id,
+                body.generation,
+                self.rule,
+                retractions,
             )
             return report.lost_history
         snapshot = await self.store.read_snapshot()
@@ -108,18 +120,17 @@ class ForkHandlers:
         return forks.get_fork(await self.store.read_snapshot())
 
     async def _create_report(
-        self, assumptions: ForkAssumptions | ForkAcknowledgement, now: datetime
+        self, assumptions: ForkAssumptions, now: datetime
     ) -> ForkReport | None:
         snapshot = await self.store.read_snapshot()
         if (fork := forks.get_fork(snapshot)) is None:
             return None
         manifests = await self.archive.list_manifests(snapshot)
-        if (last_common_version := assumptions.last_common_version) is not None:
-            manifests = [each for each in manifests if each.version <= last_common_version]
-        elif assumptions.started_at is not None and fork.manifest is None:
-            manifests = [each for each in manifests if each.published_at < assumptions.started_at]
         found = await self.archive.find_round(snapshot, 1)
         first_round = found[0] if found else list_rounds(snapshot)[0]
-        return await run_on_cpu(
-            forks.assess_fork, snapshot, fork, manifests, first_round.opened_at, assumptions, now
+        estimate, bound = await run_on_cpu(
+            estimate_fork, snapshot, fork, manifests, first_round.opened_at, assumptions
         )
+        lost = extend_estimate(snapshot, estimate, bound, assumptions.recoveries, now)
+        latest = manifests[-1] if manifests else None
+        return ForkReport(fork, lost, get_marks_after(snapshot, latest, lost, now))

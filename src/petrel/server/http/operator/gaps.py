@@ -8,19 +8,23 @@ from msgspec.structs import replace
 from petrel.aggregation.inputs import compute_fault_budgets, get_trusted_vote_count
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS
 from petrel.metadata.records import Round
-from petrel.protocol.admin_messages import FindingReport, GapReason
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.operator.status import FindingReport, GapReason
+from petrel.protocol.sparse_votes import (
+    SAFE_VOTE_SHARE,
+)
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
     NO_UPLOAD,
     NOT_APPROVED,
+    SPARSE,
     SUSPENDED,
 )
 
 SUSPENDED_WITHOUT_VOTES = "suspended_without_votes"
 """A suspended site that did not upload or did not score the finding. It is never reported."""
-UNINFORMED_CATEGORIES = (ABSTAINED, "constant", "uncorrelated", "weak")
+UNINFORMED_CATEGORIES = (ABSTAINED, SPARSE, "constant", "uncorrelated", "weak")
 ROSTER_REMEDY = (
     "A smaller roster lowers the quorum: if your own review shows that a site lacks training data "
     "for a finding, remove it with `petrel site approve --withdraw --finding FINDING NAME...`. "
@@ -32,11 +36,15 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
     "suspensions": "Resume the suspended sites with `petrel site resume` once their uploads are "
     "correct.",
-    "proxy_set": "Ask the sites that have not accepted the newest proxy set to score it, and to "
-    "run `petrel proxy-set accept`. Then publish a round on that set.",
+    "proxy_set": "Ask the sites on an earlier proxy set to score `petrel proxy-set export "
+    "--newest`, and to upload with that set's --proxy-set-id. Then publish a round on that set.",
     "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
-    "abstentions": "Ask the sites to score what they omit, or enrol more sites that can. "
-    "Sites with the 0.2.0 or 0.3.0 SDK should upgrade it, because its votes saturate.",
+    "abstentions": "Ask the sites to score what they omit, or enrol more sites that can.",
+    "sparse_votes": f"Ask those sites to score at least {SAFE_VOTE_SHARE:.0%} of the images. If "
+    "the finding applies to fewer, run it on a separate cluster whose proxy set has only its "
+    "images, or add such images until they reach that share.",
+    "dispute": "`petrel site categories` names the sites. Ask them to check their calibration and "
+    "their definition of the finding.",
     "screening": "`petrel site categories` names the sites that failed. If that lasts, ask them to "
     "check their model and their column for the finding; `petrel validate FILE` finds constant "
     "scores.",
@@ -54,18 +62,21 @@ def describe_finding(
     settings = round_.settings.aggregation
     roster_size, upload_count = _count_approved(counts), _count_uploads(counts)
     quorum = get_trusted_vote_count(upload_count, fault_budget, settings)
-    if not (upload_count < quorum if coverage is None else coverage < 1):
+    eligible_count = _count_eligible(counts)
+    if not (eligible_count < quorum if coverage is None else coverage < 1):
         return FindingReport(finding, coverage, roster_size, fault_budget, quorum, None, None)
     resumed_quorum = get_trusted_vote_count(
         upload_count + counts[SUSPENDED], fault_budget, settings
     )
     reason, detail = _explain_gap(counts, quorum, resumed_quorum)
     remedies = [GAP_REMEDIES[reason]]
-    if reason == "roster" and _needs_only_fewer_contributors(roster_size, fault_budget, settings):
+    lowered = replace(settings, min_contributors=max(eligible_count, MIN_CONTRIBUTORS))
+    lowered_quorum = get_trusted_vote_count(upload_count, fault_budget, lowered)
+    if reason == "roster" and lowered_quorum <= eligible_count:
         remedies.append(
             "Or accept less privacy: "
-            f"`petrel config set aggregation.min_contributors={roster_size}` "
-            f"makes {roster_size} votes a quorum from the next round on."
+            f"`petrel config set aggregation.min_contributors={eligible_count}` "
+            f"makes {eligible_count} votes a quorum from the next round on."
         )
     if reason in ("abstentions", "screening"):
         if counts[NO_UPLOAD]:
@@ -88,12 +99,8 @@ def _count_uploads(counts: Counter[str]) -> int:
     return _count_approved(counts) - sum(counts[category] for category in absent)
 
 
-def _needs_only_fewer_contributors(
-    roster_size: int, fault_budget: int, settings: AggregationSettings
-) -> bool:
-    """Whether the roster is a quorum if `min_contributors` is `roster_size`."""
-    lowered = replace(settings, min_contributors=max(roster_size, MIN_CONTRIBUTORS))
-    return get_trusted_vote_count(roster_size, fault_budget, lowered) <= roster_size
+def _count_eligible(counts: Counter[str]) -> int:
+    return sum(counts[category] for category in COUNTED_CATEGORIES)
 
 
 def _has_quorum_on_smaller_roster(
@@ -111,10 +118,13 @@ def _has_quorum_on_smaller_roster(
 def _explain_gap(counts: Counter[str], quorum: int, resumed_quorum: int) -> tuple[GapReason, str]:
     roster_size, upload_count = _count_approved(counts), _count_uploads(counts)
     voter_count = upload_count - counts[ABSTAINED]
-    eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
+    eligible_count = _count_eligible(counts)
     suspended_count = counts[SUSPENDED] + counts[SUSPENDED_WITHOUT_VOTES]
+    if eligible_count >= quorum:
+        return _explain_partial_gap(counts, quorum)
     if roster_size < quorum:
-        return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
+        suffix = f", of which the votes of {eligible_count} count" * (eligible_count < roster_size)
+        return "roster", f"The quorum is {quorum}; approved sites: {roster_size}{suffix}."
     is_quorum_suspended = (
         eligible_count < quorum and eligible_count + counts[SUSPENDED] >= resumed_quorum
     )
@@ -123,11 +133,14 @@ def _explain_gap(counts: Counter[str], quorum: int, resumed_quorum: int) -> tupl
         return "suspensions", f"The quorum is {quorum}; {detail}"
     if upload_count < quorum:
         return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
-    if eligible_count >= quorum:
-        return (
-            "abstentions",
-            "On some images, abstentions or saturation leave too few votes that agree.",
+    shortfall = min(quorum - eligible_count, (upload_count - eligible_count) / 2)
+    if counts[SPARSE] >= shortfall:
+        return "sparse_votes", (
+            f"The quorum is {quorum}; {counts[SPARSE]} sites scored it, but on under "
+            f"{SAFE_VOTE_SHARE:.0%} of the images. Votes count only if they cover 1/8 of a sample."
         )
+    if counts["disputed"]:
+        return "dispute", f"The {counts['disputed']} sites that scored it contradict each other."
     advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
     if voter_count < quorum:
         return (
@@ -135,3 +148,22 @@ def _explain_gap(counts: Counter[str], quorum: int, resumed_quorum: int) -> tupl
             f"The quorum is {quorum}; sites that scored it: {voter_count}.{advice}",
         )
     return "screening", f"The quorum is {quorum}; eligible sites: {eligible_count}.{advice}"
+
+
+def _explain_partial_gap(counts: Counter[str], quorum: int) -> tuple[GapReason, str]:
+    """Blame the largest loss of voters, if it exceeds the margin that is left over the quorum."""
+    eligible_count = _count_eligible(counts)
+    failed_count = _count_uploads(counts) - eligible_count - counts[ABSTAINED] - counts[SPARSE]
+    losses: list[tuple[int, GapReason, str]] = [
+        (eligible_count - quorum, "abstentions", ""),
+        (counts[ABSTAINED], "abstentions", "; sites that did not score it: {}"),
+        (counts[SUSPENDED], "suspensions", "; suspended sites: {}"),
+        (counts[NO_UPLOAD], "uploads", "; sites without an upload: {}"),
+        (counts[SPARSE], "sparse_votes", "; sites that scored too few images: {}"),
+        (failed_count, "screening", "; sites that failed screening: {}"),
+    ]
+    count, reason, suffix = max(losses, key=lambda loss: loss[0])
+    return reason, (
+        f"Some images have too few votes that agree. The quorum is {quorum}; eligible sites: "
+        f"{eligible_count}{suffix.format(count)}."
+    )

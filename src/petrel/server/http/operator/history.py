@@ -8,16 +8,18 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import administration
-from petrel.metadata.high_water_marks import get_current_privacy
-from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, get_last_number
-from petrel.metadata.publication import get_latest_teacher, get_latest_version
-from petrel.metadata.retention import require_known_retractions
-from petrel.protocol import admin_messages as messages
+from petrel.metadata.access import administration
+from petrel.metadata.records import HISTORY_FILES
+from petrel.metadata.recovery.high_water_marks import get_current_privacy
+from petrel.metadata.teachers.history import BASELINE_FILE, get_last_number
+from petrel.metadata.teachers.publication import get_latest_teacher, get_latest_version
+from petrel.metadata.teachers.retention import require_known_retractions
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
-from petrel.protocol.admin_messages import Ordinal
 from petrel.protocol.errors import ConflictError, NotFoundError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.operator.access import AuditEntry, AuditPage
+from petrel.protocol.operator.fields import Ordinal
+from petrel.protocol.operator.teachers import MAX_LISTED_VERSIONS, PruneRequest, PruneResult
 from petrel.server.blobs.archive import Archive, get_live_audit_records, list_pointers
 from petrel.server.blobs.pruning import find_prune_limit
 from petrel.server.http.access import Caller
@@ -35,7 +37,7 @@ class HistoryHandlers:
     @operator_route("GET", "teachers")
     async def list_teachers(
         self,
-        count: Annotated[int, Meta(ge=1, le=messages.MAX_LISTED_VERSIONS)] = 24,
+        count: Annotated[int, Meta(ge=1, le=MAX_LISTED_VERSIONS)] = 24,
         before: Ordinal | None = None,
     ) -> list[Manifest]:
         """The manifests of the last `count` versions, or of those before `before`, oldest first."""
@@ -43,9 +45,7 @@ class HistoryHandlers:
         return await self.archive.list_last_manifests(snapshot, count, before or 2**31)
 
     @operator_route("POST", "teachers/prune")
-    async def prune_teachers(
-        self, caller: Caller, body: messages.PruneRequest
-    ) -> messages.PruneResult:
+    async def prune_teachers(self, caller: Caller, body: PruneRequest) -> PruneResult:
         """Delete the files of old versions. Their manifests and receipts are kept.
 
         Answers 409 if a retraction that the status offers would restore one of them.
@@ -58,7 +58,7 @@ class HistoryHandlers:
             require_known_retractions(transaction, snapshot)
             return kept_version
 
-        return messages.PruneResult(await self.actions.run_action(caller, prune_teachers))
+        return PruneResult(await self.actions.run_action(caller, prune_teachers))
 
     async def _check_prune_limit(self, first_kept_version: int) -> Snapshot:
         """Return the checked snapshot. Raises ConflictError."""
@@ -87,7 +87,7 @@ class HistoryHandlers:
         return build_privacy_report(privacy) if privacy else None
 
     @operator_route("GET", "audit")
-    async def get_audit_page(self, page: Annotated[int, Meta(ge=0)] = 0) -> messages.AuditPage:
+    async def get_audit_page(self, page: Annotated[int, Meta(ge=0)] = 0) -> AuditPage:
         """One page of the operator actions and publications, oldest first."""
         snapshot = await self.store.read_snapshot()
         pointers = list_pointers(snapshot)
@@ -99,7 +99,7 @@ class HistoryHandlers:
         recent = get_live_audit_records(snapshot) if page == last_page else []
         archived = (await self.archive.read_page(pointers[page])).audit_records if pointers else []
         entries = [
-            messages.AuditEntry(record.time, record.actor, record.action, record.details)
+            AuditEntry(record.time, record.actor, record.action, record.details)
             for record in archived + recent
         ]
-        return messages.AuditPage(entries, None if page == last_page else page + 1)
+        return AuditPage(entries, None if page == last_page else page + 1)

@@ -3,17 +3,16 @@
 from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import incidents, records
-from petrel.metadata.lost_retractions import would_repeat_lost_retraction
-from petrel.metadata.publication import get_latest_teacher
-from petrel.protocol.admin_messages import (
-    Pause,
-    PauseRequest,
-    RecoveryConfirmation,
-    RetractionRequest,
-)
+from petrel.metadata import records
+from petrel.metadata.recovery.lost_retractions import would_repeat_lost_retraction
+from petrel.metadata.teachers import collusion_scans, incidents
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import Manifest
+from petrel.protocol.operator.fields import Ordinal
+from petrel.protocol.operator.rounds import BlockerCause, Pause, PauseRequest
+from petrel.protocol.operator.teachers import RetractionRequest
+from petrel.protocol.recovery.forks import RecoveryConfirmation
 from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.publishing.retractor import Retractor
@@ -33,13 +32,21 @@ class IncidentHandlers:
         # Another operator may have resumed since the commit.
         return pause or Pause(caller.name, self.actions.get_time(), body.reason)
 
+    @operator_route("POST", "rounds/{round}/skip-scan")
+    async def skip_scan(self, caller: Caller, round: Ordinal) -> int:
+        """End a round's pending collusion scan without a result; answers the round's number."""
+        reason = "without its collusion scan, a round's colluders can change labels"
+        await self.actions.run_action(caller, collusion_scans.skip_scan, round, key_reason=reason)
+        return round
+
     @operator_route("POST", "resume")
     async def resume_rounds(self, caller: Caller, publish_suspended: bool = False) -> Pause | None:
         """End a pause. A round whose deadline has passed then closes.
 
         Answers 409 while a closed round has votes of suspended sites, unless `publish_suspended`.
         """
-        await self.actions.run_action(caller, incidents.resume_rounds, publish_suspended)
+        overrides = _list_overrides(publish_suspended)
+        await self.actions.run_action(caller, incidents.resume_rounds, False, overrides)
         return (await self.store.read_snapshot()).get(records.PAUSE)
 
     @operator_route("POST", "recovery/confirm")
@@ -47,8 +54,9 @@ class IncidentHandlers:
         """Like `resume`, once the changes that a restore or a rollback has undone are repeated."""
         await self.actions.run_action(
             caller,
-            incidents.confirm_recovery,
-            body.publish_suspended,
+            incidents.resume_rounds,
+            True,
+            [*body.overrides, *_list_overrides(body.publish_suspended)],
             key_reason="a recovery may have revived a revoked operator token",
         )
         return (await self.store.read_snapshot()).get(records.PAUSE)
@@ -80,6 +88,10 @@ class IncidentHandlers:
             else:
                 # A request that has committed before changes nothing, so this must not repeat.
                 return (get_latest_teacher(await self.store.read_snapshot()) or latest).manifest
+
+
+def _list_overrides(publish_suspended: bool) -> list[BlockerCause]:
+    return ["suspended-votes"] if publish_suspended else []
 
 
 def _replaces_version(manifest: Manifest, version: int) -> bool:

@@ -11,18 +11,24 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, 
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from petrel.etcd.quota import QuotaMonitor
+from petrel.etcd.database_size import DatabaseMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import backups, history, records, rounds
-from petrel.metadata.high_water_marks import get_current_privacy
-from petrel.metadata.membership import get_membership
-from petrel.metadata.nodes import get_fault_tolerance
-from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.rounds import RoundRule
+from petrel.metadata import records
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.cluster.nodes import get_fault_tolerance
+from petrel.metadata.cluster.task_views import is_task_closed, list_task_snapshots
+from petrel.metadata.records import TEACHER_QUALITY
+from petrel.metadata.recovery import backups
+from petrel.metadata.recovery.high_water_marks import get_current_privacy
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, list_backlog
+from petrel.metadata.teachers import history
+from petrel.metadata.teachers.collusion_scans import find_scan_failure
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
-from petrel.protocol.admin_messages import NodeReport
-from petrel.protocol.history_messages import AlertKind
+from petrel.protocol.operator.history import AlertKind
+from petrel.protocol.operator.status import NodeReport
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.rpc.peers import Peers
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.http.access import OBSERVERS
@@ -37,20 +43,29 @@ from petrel.server.node_reports import NodeReporter
 class MetricsHandlers:
     store: MetadataStore
     peers: Peers
-    quota: QuotaMonitor
+    database: DatabaseMonitor
     rule: RoundRule
     node_reporter: NodeReporter
     slice_cache: SliceCache
     get_time: Callable[[], datetime]
+
+    def _get_outage_metrics(self) -> web.Response:
+        """Anyone gets these, so they say no more than /readyz and /dashboard/reachability."""
+        ready = _create_gauge("node_ready", "1 if /readyz succeeds.", False)
+        registry = CollectorRegistry()
+        registry.register(_CollectedMetrics([ready, *self._collect_silent_node_metrics()]))
+        body = generate_latest(registry)
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     @route(
         "GET",
         "/metrics",
         OBSERVERS,
         responses={200: Content("The text format.", media_types=["text/plain"])},
+        answer_without_quorum=_get_outage_metrics,
     )
     async def get_metrics(self) -> web.Response:
-        """This node's Prometheus metrics. Checking the token needs a quorum."""
+        """This node's Prometheus metrics. Without a quorum, only those on its recovery."""
         report = await self.node_reporter.describe_own_node()
         registry = CollectorRegistry()
         registry.register(_CollectedMetrics(list(self._collect_metrics(report))))
@@ -60,7 +75,29 @@ class MetricsHandlers:
 
     def _collect_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
         yield from self._collect_node_metrics(report)
-        snapshot = self.store.snapshot
+        yield from self._collect_silent_node_metrics()
+        families: dict[str, GaugeMetricFamily] = {}
+        for view in list_task_snapshots(self.store.snapshot):
+            for family in self._collect_task_metrics(view, report.state == "ready"):
+                if view.task != DEFAULT_TASK:
+                    for sample in family.samples:
+                        sample.labels["task"] = view.task
+                if families.setdefault(family.name, family) is not family:
+                    families[family.name].samples += family.samples
+        yield from families.values()
+
+    def _collect_silent_node_metrics(self) -> Iterator[GaugeMetricFamily]:
+        supervisor, voters = self.node_reporter.supervisor, self.peers.registry.node_list.voters
+        for name, description, indices in [
+            ("absent", "1 if no recovery waits for a silent node.", supervisor.list_absent_nodes()),
+            ("awaited", "1 while a recovery waits for a node.", supervisor.list_awaited_nodes()),
+        ]:
+            values = {str(index): float(index in indices) for index in sorted(voters)}
+            yield _create_labelled_gauge(f"node_{name}", description, "node", values)
+
+    def _collect_task_metrics(
+        self, snapshot: Snapshot, is_ready: bool
+    ) -> Iterator[GaugeMetricFamily]:
         has_fork = snapshot.get(records.FORK) is not None
         yield _create_gauge("teacher_fork", "1 if a site saw a version that is lost.", has_fork)
         yield _create_gauge(
@@ -68,13 +105,16 @@ class MetricsHandlers:
             "1 if a site presented a version that the cluster lacks, signed by a retired key.",
             snapshot.get(records.UNCONFIRMED_FORK) is not None,
         )
+        is_scan_failing = find_scan_failure(snapshot) is not None
+        yield _create_gauge("collusion_scan_failing", "1 while one keeps failing.", is_scan_failing)
         is_paused = snapshot.get(records.PAUSE) is not None
         yield _create_gauge("paused", "1 while no round closes or is published.", is_paused)
-        if report.state == "ready":
-            yield from self._collect_round_metrics(snapshot)
+        if is_ready:
+            if not is_task_closed(snapshot):
+                yield from self._collect_round_metrics(snapshot)
+                yield from _collect_quality_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)
             yield from _collect_privacy_metrics(snapshot)
-            yield from _collect_quality_metrics(snapshot)
             yield from _collect_backup_metrics(snapshot, self.get_time())
 
     def _collect_node_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
@@ -87,20 +127,33 @@ class MetricsHandlers:
             "node",
             {str(index): status.is_diverged for index, status in peers.statuses.items()},
         )
+        yield _create_labelled_gauge(
+            "node_slow",
+            "1 if a node within reach has a much slower disk or link than a quorum.",
+            "node",
+            {str(i): s.has_slow_disk or s.has_slow_link for i, s in peers.statuses.items()},
+        )
         membership = get_membership(self.store.snapshot)
         yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)
-        yield _create_gauge(
-            "fault_tolerance", "Nodes that may fail.", get_fault_tolerance(self.store.snapshot)
+        fault_tolerance = get_fault_tolerance(self.store.snapshot)
+        yield _create_gauge("fault_tolerance", "Nodes that may fail.", fault_tolerance)
+        ready_nodes = (index for index, status in peers.statuses.items() if status.is_ready)
+        regions = self.node_reporter.describe_regions(ready_nodes, fault_tolerance)
+        node_counts = {region.name: float(len(region.nodes)) for region in regions}
+        yield _create_labelled_gauge("region_nodes", "Voters in a region.", "region", node_counts)
+        yield _create_labelled_gauge(
+            "region_loss_tolerated",
+            "1 if the cluster survives the loss of a region now.",
+            "region",
+            {region.name: region.survives_loss for region in regions},
         )
         yield _create_gauge("voters", "Voting nodes.", len(peers.registry.node_list.voters))
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
-        quota = self.quota
-        yield _create_gauge("etcd_space_alarm", "1 during NOSPACE.", bool(quota.alarm_reason))
-        yield _create_gauge("etcd_space_alarms", "Those since the start.", quota.alarm_count)
+        yield _create_gauge("etcd_database_bytes", "Size of its file.", self.database.size_bytes)
         yield _create_gauge("stored_version", "Newest version on disk.", report.latest_version)
         yield _create_gauge("pending_repairs", "Files to rebuild.", report.pending_repair_count)
-        yield _create_gauge("cache_bytes", "Votes in memory.", self.slice_cache.memory_bytes)
+        yield _create_gauge("cache_bytes", "Votes in memory.", self.slice_cache.total_memory_bytes)
         yield _create_gauge(
             "cache_peak_bytes", "Their maximum.", self.slice_cache.peak_memory_bytes
         )
@@ -113,12 +166,12 @@ class MetricsHandlers:
             "certificate",
             {
                 name: expiry.timestamp()
-                for name, expiry in self.node_reporter.certificate_expiries.items()
+                for name, expiry in self.node_reporter.get_certificate_expiries().items()
             },
         )
 
     def _collect_round_metrics(self, snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
-        now, newest = self.get_time(), rounds.get_newest_round(snapshot)
+        now, newest = self.get_time(), get_newest_round(snapshot)
         report = reports.describe_round(snapshot, newest, self.rule)
         yield _create_gauge("round", "Number of the newest round.", report.round)
         yield _create_gauge(
@@ -131,7 +184,7 @@ class MetricsHandlers:
         yield _create_gauge(
             "round_overdue_seconds", "Time past the open round's deadline.", max(0, overdue_seconds)
         )
-        backlog = rounds.list_backlog(snapshot)
+        backlog = list_backlog(snapshot)
         yield _create_gauge("unpublished_rounds", "Closed rounds not yet published.", len(backlog))
         delays = [
             (now - round_.closed_at).total_seconds() for round_ in backlog if round_.closed_at
@@ -165,7 +218,7 @@ def _collect_privacy_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
     latest = get_latest_teacher(snapshot)
     if privacy := get_current_privacy(snapshot, latest.manifest if latest else None):
         rho = privacy.cumulative_rho
-        epsilon = round(compute_epsilon(rho, DEFAULT_DELTA), 2)
+        epsilon = round(compute_epsilon(rho + privacy.unconfirmed_rho, DEFAULT_DELTA), 2)
         yield _create_gauge("privacy_cumulative_rho", "Worst zCDP loss of one value.", rho)
         yield _create_gauge("privacy_epsilon", "Worst loss of one value, at 1e-6.", epsilon)
 
@@ -178,7 +231,7 @@ def _collect_backup_metrics(snapshot: Snapshot, now: datetime) -> Iterator[Gauge
 
 
 def _collect_quality_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
-    if (quality := snapshot.get(history.TEACHER_QUALITY)) is None:
+    if (quality := snapshot.get(TEACHER_QUALITY)) is None:
         return
     latest = quality.latest
     for name, description, value in [

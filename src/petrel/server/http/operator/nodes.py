@@ -8,16 +8,20 @@ from msgspec.structs import asdict
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import nodes, records
-from petrel.metadata.membership import get_membership
-from petrel.metadata.rounds import has_upload_activity
-from petrel.protocol.node_messages import (
+from petrel.metadata import records
+from petrel.metadata.cluster import nodes
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.cluster.task_views import list_task_snapshots
+from petrel.metadata.rounds.queries import has_upload_activity
+from petrel.protocol.operator.nodes import (
     MembershipReport,
     NewNode,
     NodeDetails,
     NodeRemoval,
     NodeState,
+    RegionChange,
 )
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.rpc.addresses import NodeAddress
 from petrel.rpc.peers import Peers
 from petrel.server.http.access import Caller
@@ -65,6 +69,15 @@ class NodeHandlers:
         await self.actions.run_action(caller, nodes.add_node, first_list, body.node_id, address)
         return await self.get_membership()
 
+    @operator_route("POST", "nodes/region")
+    async def set_region(self, caller: Caller, body: RegionChange) -> MembershipReport:
+        """Set the region of some nodes."""
+        first_list = self.peers.registry.first_list
+        await self.actions.run_action(
+            caller, nodes.set_region, first_list, body.node_ids, body.region
+        )
+        return await self.get_membership()
+
     @operator_route("POST", "nodes/remove")
     async def remove_node(self, caller: Caller, body: NodeRemoval) -> MembershipReport:
         """Start to drain and remove a node. That is done once its state is `removed`."""
@@ -78,15 +91,18 @@ def list_pending_steps(snapshot: Snapshot) -> list[str]:
         return []
     steps = [VOTER_STEPS[s].format(i) for i, s in enumerate(node_list.states) if s in VOTER_STEPS]
     membership = get_membership(snapshot)
-    outdated_rounds = nodes.list_outdated_rounds(snapshot)
-    if busy_rounds := [
-        r for r in outdated_rounds if not r.is_open or has_upload_activity(snapshot)
-    ]:
-        round_ = busy_rounds[-1]
-        steps.append(
-            f"Round {round_.number} stores its uploads on the nodes "
+    busy_rounds = {
+        "" if view.task == DEFAULT_TASK else f" of the task {view.task}": round_
+        for view in list_task_snapshots(snapshot)
+        for round_ in nodes.list_outdated_rounds(view)
+        if not round_.is_open or has_upload_activity(view)
+    }
+    if busy_rounds:
+        steps += [
+            f"Round {round_.number}{task_phrase} stores its uploads on the nodes "
             f"{list(round_.membership.node_ids)} until it is published."
-        )
+            for task_phrase, round_ in busy_rounds.items()
+        ]
     elif snapshot.get(records.MEMBERSHIP_CHANGE):
         required_count = nodes.count_required_confirmations(snapshot)
         confirmed_count = len(nodes.select_confirmed_nodes(Transaction(snapshot)))

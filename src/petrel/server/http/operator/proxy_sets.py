@@ -11,23 +11,19 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.last_proxy_set_change import apply_and_record_change, find_committed_change
-from petrel.metadata.proxy_sets import (
-    LabelConversion,
-    confirm_newest_set,
-    record_image_ids,
-)
+from petrel.metadata.proxy_sets.last_change import apply_and_record_change, find_committed_change
+from petrel.metadata.proxy_sets.updates import LabelConversion, confirm_newest_set, record_image_ids
 from petrel.metadata.records import LabelOrigin, ReferenceLabelSet
-from petrel.metadata.rounds import get_newest_round, get_settings
-from petrel.protocol.admin_messages import Sha256
+from petrel.metadata.rounds.queries import get_newest_round, get_settings
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, InvalidInputError
-from petrel.protocol.proxy_set import compute_proxy_set_id
-from petrel.protocol.proxy_set_updates import (
+from petrel.protocol.operator.fields import Sha256
+from petrel.protocol.operator.proxy_set_updates import (
     MAX_IMAGE_ID_FILE_BYTES,
     ProxySetChange,
     ProxySetUpdate,
     StoredImageIds,
 )
+from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu, run_on_disk, run_with_fsync
@@ -163,7 +159,7 @@ class ProxySetUpdateHandlers:
             get_newest_round(snapshot),
             get_settings(snapshot).aggregation,
         )
-        await planner.check_accepted_sets(snapshot, successor)
+        await planner.check_scored_sets(snapshot, successor)
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
         label_set, encrypted = await self._convert_labels(snapshot, origin, successor)
         counts = [each.image_count if each else 0 for each in (previous, label_set)]

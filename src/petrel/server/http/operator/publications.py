@@ -5,18 +5,16 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation.collusion_scan.scan import MIN_GROUP_SIZE
-from petrel.aggregation.statistics import Group
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.records import Closure, ProxySet
-from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
-from petrel.metadata.rounds import get_finding_keys, get_sites_revision
-from petrel.protocol.admin_messages import FindingReport, LimitedGroupReport
+from petrel.metadata.records import ProxySet
+from petrel.metadata.rounds.ordinals import get_round_number, get_round_ordinal
+from petrel.metadata.rounds.queries import get_finding_keys, get_sites_revision
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.messages import Manifest
-from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
+from petrel.protocol.operator.status import FindingReport, LimitedGroupReport
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.operator import reports
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.closed_round import read_statistics
@@ -44,26 +42,6 @@ class PublicationReader:
         self._keyring = keyring
         self._cached: tuple[object, Publication] | None = None
 
-    async def list_exclusions(
-        self, snapshot: Snapshot, number: int, closure: Closure
-    ) -> list[tuple[int, int]]:
-        """Return the scan's limited (site index, finding index) pairs. Raises ApiError."""
-        ordinal = get_round_ordinal(snapshot, number)
-        groups = unseal_groups(self._keyring, closure.sealed_exclusions, ordinal)
-        round_ = snapshot.get_all(records.ROUNDS)[str(number)]
-        keys = get_finding_keys(snapshot, round_)
-        pairs = {(i, keys.index(group.finding_key)) for group in groups for i in group.site_indices}
-        if round_.state == "published" and max(closure.fault_budgets) >= MIN_GROUP_SIZE:
-            # Only the statistics record the scan that precedes a first release.
-            try:
-                statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
-            except LostFileError:
-                return sorted(pairs)
-            site_indices = list_uploader_indices(snapshot, number)
-            cells = np.argwhere(statistics.sites["group"] == Group.CONCENTRATED).tolist()
-            pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
-        return sorted(pairs)
-
     async def read_latest(self) -> Publication | None:
         """Describe the latest version in the store's snapshot. Raises ApiError."""
         snapshot = self._store.snapshot
@@ -78,7 +56,7 @@ class PublicationReader:
         ordinal = get_round_ordinal(snapshot, number) + 1
         groups = [
             group._replace(last_round=get_round_number(snapshot, group.last_round))
-            for group in unseal_groups(self._keyring, snapshot.get(records.EXCLUSIONS), ordinal)
+            for group in unseal_groups(self._keyring, snapshot.get(records.GROUP_LIMITS), ordinal)
         ]
         keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
         findings = []
@@ -93,14 +71,14 @@ class PublicationReader:
 
     async def _load_scored_sets(
         self, snapshot: Snapshot, round_number: int, proxy_set: ProxySet
-    ) -> dict[str, reports.AcceptedSet]:
+    ) -> dict[str, reports.ScoredSet]:
         """Return the proxy set that each upload scored, by site name."""
         sets, scored_sets = self._proxy_sets, {}
         for name, upload in snapshot.get_all(records.UPLOADS.select_round(round_number)).items():
             number = upload.scored_set_number
-            scored = sets.get_accepted_set(name) if number is None else sets.get_set(number)
+            scored = sets.get_scored_set(name) if number is None else sets.get_set(number)
             image_share = await sets.load_image_share(scored, proxy_set)
-            scored_sets[name] = reports.AcceptedSet(scored.findings, image_share)
+            scored_sets[name] = reports.ScoredSet(scored.findings, image_share)
         return scored_sets
 
     async def _describe_version(self, snapshot: Snapshot, manifest: Manifest) -> Publication:
@@ -110,10 +88,12 @@ class PublicationReader:
             snapshot.get(records.CLOSURES, number),
         )
         assert round_ is not None and closure is not None, "the latest round is never archived"
-        categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
+        proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
+        categories = await read_site_categories(
+            snapshot, number, proxy_set.findings, self._blobs, self._keyring
+        )
         if not categories:
             return Publication(manifest, [], {})
-        proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
         scored_sets = await self._load_scored_sets(snapshot, number, proxy_set)
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         rows = zip(
@@ -123,8 +103,11 @@ class PublicationReader:
         described = reports.describe_published_findings(
             round_, proxy_set.findings, manifest, closure, refined, scored_sets
         )
-        counts = statistics.is_in_limited_family.sum(axis=0)
-        for index in np.flatnonzero(counts):
-            families = LimitedGroupReport(int(counts[index]), manifest.image_count, None)
-            described[index] = replace(described[index], limited_groups=[families])
+        counts = statistics.is_in_limited_correlated_group.sum(axis=0)
+        for index in np.flatnonzero(counts).tolist():
+            correlated_groups = LimitedGroupReport(int(counts[index]), manifest.image_count, None)
+            described[index] = replace(described[index], limited_groups=[correlated_groups])
+        for index, parameters in enumerate(statistics.findings):
+            if parameters.has_image_type_bias:
+                described[index] = replace(described[index], has_image_type_bias=True)
         return Publication(manifest, described, categories)

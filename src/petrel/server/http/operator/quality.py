@@ -6,9 +6,10 @@ from typing import Annotated
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import history
-from petrel.protocol.admin_messages import MAX_LISTED_VERSIONS, Acceptance, Ordinal
-from petrel.protocol.history_messages import SiteHistories, VersionHistory
+from petrel.metadata.teachers import history
+from petrel.protocol.operator.fields import Ordinal
+from petrel.protocol.operator.history import SiteHistories, VersionHistory
+from petrel.protocol.operator.teachers import MAX_LISTED_VERSIONS, Acceptance
 from petrel.server.history.sites import SiteRecorder
 from petrel.server.history.versions import VersionRecorder
 from petrel.server.http.access import Caller

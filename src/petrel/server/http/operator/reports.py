@@ -6,6 +6,8 @@ is a category per finding.
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from itertools import compress
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -13,22 +15,30 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.enrolment import get_current_round_number, get_site_state
-from petrel.metadata.proxy_sets import get_accepted_proxy_set, list_proxy_sets
+from petrel.metadata.access.enrolment import get_current_round_number, get_site_state
+from petrel.metadata.proxy_sets.scored_sets import get_scored_set_number
+from petrel.metadata.proxy_sets.updates import list_proxy_sets
 from petrel.metadata.records import Closure, Round
-from petrel.metadata.rounds import (
+from petrel.metadata.rounds.queries import (
     RoundRule,
     count_voting_uploads,
     get_enrolled_sites,
     get_min_uploads,
     get_newest_round,
     get_rosters,
-    has_screened_uploads,
 )
-from petrel.metadata.site_schedules import resolve_schedule
-from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
+from petrel.metadata.rounds.screening import has_screened_uploads
 from petrel.protocol.messages import Manifest
-from petrel.server.http.operator.gaps import GAP_REMEDIES, SUSPENDED_WITHOUT_VOTES, describe_finding
+from petrel.protocol.operator.rounds import RoundReport
+from petrel.protocol.operator.sites import SiteDetails
+from petrel.protocol.operator.status import FindingReport, GapReason
+from petrel.server.history.round_details import list_missing_sites
+from petrel.server.http.operator.gaps import (
+    GAP_REMEDIES,
+    SUSPENDED_WITHOUT_VOTES,
+    UNINFORMED_CATEGORIES,
+    describe_finding,
+)
 from petrel.server.proxy_set_growth import MAX_INITIAL_GROWTH_FACTOR
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
@@ -36,30 +46,34 @@ from petrel.server.publishing.site_categories import (
     ELIGIBLE,
     NO_UPLOAD,
     NOT_APPROVED,
+    SPARSE,
     SUSPENDED,
 )
 
 RETRACTION_DETAIL = "The retraction restored a version that lacks these labels."
 
 
-class AcceptedSet(NamedTuple):
+class ScoredSet(NamedTuple):
     """A site's scored proxy set. `image_share` is the share of the round's images that it has."""
 
     findings: Collection[str]
     image_share: float
 
     def explains_abstentions(self, finding: str, category: str) -> bool:
-        if category == ABSTAINED:
+        if category in (ABSTAINED, SPARSE):
             return finding not in self.findings or MAX_INITIAL_GROWTH_FACTOR * self.image_share < 1
         return category in COUNTED_CATEGORIES and finding in self.findings and self.image_share < 1
 
 
-def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
-    """Return every site by name, in index order."""
+def describe_sites(
+    snapshot: Snapshot, findings: Sequence[str], names: Collection[str] | None = None
+) -> dict[str, SiteDetails]:
+    """Return the sites of `names`, by default all, by name and in index order."""
     round_number = get_current_round_number(snapshot)
     sets = list_proxy_sets(snapshot)
-    sites = sorted(snapshot.get_all(records.SITES).items(), key=lambda item: item[1].index)
-    sites = [(name, resolve_schedule(snapshot, site)) for name, site in sites]
+    all_sites = snapshot.get_all(records.SITES)
+    selected = all_sites if names is None else {name: all_sites[name] for name in names}
+    sites = sorted(selected.items(), key=lambda item: item[1].index)
     return {
         name: SiteDetails(
             name,
@@ -68,7 +82,7 @@ def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, Sit
             None if site.roster is None else [findings[index] for index in site.roster],
             site.first_round,
             site.last_round,
-            not sets or get_accepted_proxy_set(snapshot, sets, name).id == sets[-1].id,
+            not sets or sets[get_scored_set_number(snapshot, name)].id == sets[-1].id,
         )
         for name, site in sites
     }
@@ -89,25 +103,30 @@ def describe_archived_round(round_: Round, upload_count: int) -> RoundReport:
 
 def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundReport:
     uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
-    sites = get_enrolled_sites(snapshot, round_.number)
-    missing = [name for name, site in sites.items() if name not in uploads and not site.is_revoked]
+    missing_sites = list_missing_sites(snapshot, round_.number)
     min_uploads = get_min_uploads(snapshot, round_, rule)
     is_screened = not round_.is_open or has_screened_uploads(snapshot, round_, min_uploads)
     voting_count = count_voting_uploads(snapshot, round_.number) if round_.is_open else len(uploads)
     return replace(
         describe_archived_round(round_, len(uploads)),
-        enrolled_count=len(sites),
+        enrolled_count=len(uploads) + len(missing_sites),
         min_uploads=min_uploads,
         awaits_screening=voting_count >= min_uploads and not is_screened,
         suspended_upload_count=len(uploads) - voting_count,
-        missing_sites=sorted(missing),
+        missing_sites=missing_sites,
     )
 
 
 def describe_unpublished_findings(
-    snapshot: Snapshot, findings: Sequence[str], rule: RoundRule
+    snapshot: Snapshot,
+    findings: Sequence[str],
+    rule: RoundRule,
+    last_categories: Mapping[str, Mapping[str, str]],
 ) -> list[FindingReport]:
-    """Predict the gaps of the newest round, as if every site that can vote did."""
+    """Predict the gaps of the newest round, if the sites vote as in `last_categories`.
+
+    That is by site name and finding. A site without an entry is assumed to pass screening.
+    """
     round_ = get_newest_round(snapshot)
     _, rosters = get_rosters(snapshot, round_)
     budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
@@ -115,15 +134,23 @@ def describe_unpublished_findings(
     uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
     is_excluded = [s.is_revoked and (s.is_suspended or n not in uploads) for n, s in sites.items()]
     rosters[np.array(is_excluded, np.bool_)] = False
-    is_suspended = np.array([site.is_suspended for site in sites.values()], np.bool_)
+
+    # Only the sites with another category than ELIGIBLE take a step for each finding.
+    counts_by_finding = {finding: Counter[str]() for finding in findings}
+    kept_categories = {NO_UPLOAD, *UNINFORMED_CATEGORIES}
+    for (name, site), roster in zip(sites.items(), rosters, strict=True):
+        categories = last_categories.get(name, {})
+        if site.is_suspended or not kept_categories.isdisjoint(categories.values()):
+            for finding in compress(findings, roster.tolist()):
+                if site.is_suspended:
+                    counts_by_finding[finding][SUSPENDED] += 1
+                elif (category := categories.get(finding, ELIGIBLE)) in kept_categories:
+                    counts_by_finding[finding][category] += 1
     reports = []
-    for finding, roster, budget in zip(findings, rosters.T, budgets, strict=True):
-        masks = {
-            ELIGIBLE: roster & ~is_suspended,
-            SUSPENDED: roster & is_suspended,
-            NOT_APPROVED: ~roster,
-        }
-        counts = Counter({category: int(mask.sum()) for category, mask in masks.items()})
+    for finding, size, budget in zip(findings, rosters.sum(axis=0).tolist(), budgets, strict=True):
+        counts = counts_by_finding[finding]
+        counts += Counter({ELIGIBLE: size - counts.total()})
+        counts[NOT_APPROVED] = len(sites) - size
         reports.append(describe_finding(finding, None, counts, budget, round_))
     return reports
 
@@ -140,7 +167,9 @@ def refine_categories(
     """
     sites, refined = snapshot.get_all(records.SITES), dict[str, list[str]]()
     for name, row in categories.items():
-        site, refined[name] = resolve_schedule(snapshot, sites[name]), list(row)
+        site, refined[name] = sites[name], list(row)
+        if NO_UPLOAD not in row and SUSPENDED not in row:
+            continue
         rule_row = rule_categories.get(site.index)
         has_left = site.is_revoked or not site.is_enrolled_in(round_number + 1)
         for index, category in enumerate(row):
@@ -157,18 +186,23 @@ def describe_published_findings(
     manifest: Manifest,
     closure: Closure,
     categories: dict[str, list[str]],
-    scored_sets: Mapping[str, AcceptedSet],
+    scored_sets: Mapping[str, ScoredSet],
 ) -> list[FindingReport]:
     """`findings` are the round's. After a retraction, `manifest` may have a later proxy set.
 
     `scored_sets` has the sites with an upload, by name.
     """
     reports = []
+    outdated_sets = {
+        name: scored
+        for name, scored in scored_sets.items()
+        if scored.image_share < 1 or scored.findings != findings
+    }
     for index, finding in enumerate(findings):
-        counts = Counter(row[index] for row in categories.values())
+        counts = Counter(map(itemgetter(index), categories.values()))
         outdated_counts = Counter(
             categories[name][index]
-            for name, accepted in scored_sets.items()
+            for name, accepted in outdated_sets.items()
             if accepted.explains_abstentions(finding, categories[name][index])
         )
         outdated_count = outdated_counts.total()
@@ -178,7 +212,7 @@ def describe_published_findings(
         if report.gap_reason and manifest.find_retraction(manifest.parent_version or 0):
             # This round's votes do not explain the coverage of a restored version.
             report = _replace_gap(report, "retraction", RETRACTION_DETAIL)
-        elif report.gap_reason == "abstentions" and outdated_count:
+        elif report.gap_reason and outdated_count:
             current_count = sum(counts[c] - outdated_counts[c] for c in COUNTED_CATEGORIES)
             if current_count < report.quorum <= current_count + outdated_count:
                 detail = (

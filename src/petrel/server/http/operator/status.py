@@ -6,21 +6,37 @@ from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import records, rounds
-from petrel.metadata.history import list_alerts
-from petrel.metadata.incidents import find_suspended_votes
-from petrel.metadata.nodes import get_fault_tolerance
-from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.rounds import RoundRule
-from petrel.protocol import admin_messages as messages
-from petrel.protocol.admin_messages import Ordinal, RoundReport
+from petrel.metadata import records
+from petrel.metadata.cluster.nodes import get_fault_tolerance
+from petrel.metadata.cluster.task_views import is_task_closed, list_task_snapshots
+from petrel.metadata.cluster.tasks import describe_task
+from petrel.metadata.rounds import transitions
+from petrel.metadata.rounds.queries import (
+    RoundRule,
+    count_voting_uploads,
+    get_min_uploads,
+    get_newest_round,
+    has_all_receipts,
+    list_backlog,
+)
+from petrel.metadata.teachers.history import list_alerts
+from petrel.metadata.teachers.incidents import list_resume_blockers
+from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, NotFoundError
+from petrel.protocol.operator.fields import Ordinal
+from petrel.protocol.operator.history import SiteHistories
+from petrel.protocol.operator.rounds import RoundForecast, RoundReport
+from petrel.protocol.operator.sites import SiteCategories
+from petrel.protocol.operator.status import ClusterStatus
+from petrel.protocol.tasks import add_task_option
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.receipts import read_sparse_findings
 from petrel.server.config import NodeConfig
+from petrel.server.history.round_details import RoundDetailsReader
 from petrel.server.history.sites import SiteRecorder
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
@@ -29,12 +45,12 @@ from petrel.server.http.operator.enrolments import EnrolmentReader
 from petrel.server.http.operator.nodes import list_pending_steps
 from petrel.server.http.operator.problems import list_problems
 from petrel.server.http.operator.problems.backups import find_backup_problems
+from petrel.server.http.operator.problems.collusion_scans import find_scan_problems
 from petrel.server.http.operator.problems.retractions import find_retraction_problems
 from petrel.server.http.operator.publications import PublicationReader
-from petrel.server.http.round_delays import find_remedy
+from petrel.server.http.round_delays import describe_sparse_uploads, find_remedy
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.publishing.site_categories import NO_UPLOAD, list_uploader_indices
 from petrel.server.scheduling.screener import Screener
 
 SCREENING_TIMEOUT_SECONDS = 2
@@ -50,33 +66,41 @@ class StatusHandlers:
     node_reporter: NodeReporter
     publications: PublicationReader
     site_recorder: SiteRecorder
+    round_details: RoundDetailsReader
     enrolments: EnrolmentReader
     screener: Screener
     actions: OperatorActions
     get_time: Callable[[], datetime]
 
     @operator_route("GET", "status")
-    async def get_status(self) -> messages.ClusterStatus:
+    async def get_status(self) -> ClusterStatus:
         """The nodes, the newest round, the latest version and its coverage, and the problems."""
         await self.store.read_snapshot()
         nodes = await self.node_reporter.collect_reports()
         publication = await self.publications.read_latest()
+        histories = SiteHistories(None, [])
+        with suppress(ApiError):  # A history that cannot be read must not hide the status.
+            histories = await self.site_recorder.read_histories(self.store.snapshot)
         snapshot = self.store.snapshot
         now = self.get_time()
-        newest = rounds.get_newest_round(snapshot)
-        backlog = rounds.list_backlog(snapshot)
-        enrolment = self.enrolments.describe_enrolment(snapshot)
+        newest = get_newest_round(snapshot)
+        backlog = list_backlog(snapshot)
+        enrolment = self.enrolments.describe_enrolment(snapshot, publication, histories)
         findings = enrolment.findings
         if publication:
             findings = reports.append_added_findings(
                 publication.manifest, publication.findings, findings
             )
-        status = messages.ClusterStatus(
+        status = ClusterStatus(
             cluster_id=self.config.cluster_id,
             server_time=now,
             fault_tolerance=get_fault_tolerance(snapshot),
             pending_node_steps=list_pending_steps(snapshot),
             nodes=nodes,
+            regions=self.node_reporter.describe_regions(
+                (node.index for node in nodes if node.state == "ready"),
+                get_fault_tolerance(snapshot),
+            ),
             round=await self._describe_round(snapshot, newest),
             next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
             unpublished_rounds=[round_.number for round_ in backlog],
@@ -86,103 +110,92 @@ class StatusHandlers:
             unconfirmed_fork=snapshot.get(records.UNCONFIRMED_FORK),
             pause=snapshot.get(records.PAUSE),
             alerts=list_alerts(snapshot),
-            findings=findings,
+            findings=[
+                replace(f, gap_remedy=f.gap_remedy and add_task_option(f.gap_remedy, snapshot.task))
+                for f in findings
+            ],
             sites_checksum=enrolment.checksum,
-            suspended_votes=find_suspended_votes(snapshot),
+            resume_blockers=list_resume_blockers(snapshot),
+            has_lost_history=snapshot.count_records(records.LOST_HISTORIES) > 0,
+            task=snapshot.task,
+            tasks=list(map(describe_task, list_task_snapshots(snapshot))),
         )
         oldest_close_time = backlog[0].closed_at if backlog else None
-        categories = await self._find_last_categories(publication.sites if publication else {})
-        other_problems = [*find_retraction_problems(snapshot), *find_backup_problems(snapshot, now)]
-        problems = list_problems(status, enrolment, categories, oldest_close_time, other_problems)
+        other_problems = [
+            *find_scan_problems(snapshot),
+            *find_retraction_problems(snapshot),
+            *find_backup_problems(snapshot, now),
+        ]
+        problems = list_problems(status, enrolment, oldest_close_time, other_problems)
         return replace(status, problems=problems)
 
     @operator_route("GET", "rounds/{round}")
     async def get_round(self, round: Ordinal) -> RoundReport:
         """A round's progress and missing sites, and once it is closed, its inputs."""
         snapshot = await self.store.read_snapshot()
-        round_ = snapshot.get(records.ROUNDS, round)
-        if round_ is None:
-            if archived := await self.archive.find_round(snapshot, round):
-                return reports.describe_archived_round(*archived)
+        if round_ := snapshot.get(records.ROUNDS, round):
+            report = await self._describe_round(snapshot, round_)
+        elif archived := await self.archive.find_round(snapshot, round):
+            report = reports.describe_archived_round(*archived)
+        else:
             raise NotFoundError(f"round {round} has not opened")
-        report = await self._describe_round(snapshot, round_)
-        if (closure := snapshot.get(records.CLOSURES, round)) is None:
-            return report
         try:
-            exclusions = await self.publications.list_exclusions(snapshot, round, closure)
+            details = await self.round_details.read_details(snapshot, round)
         except ApiError:
-            # Archiving the round deletes its statistics.
-            if (await self.store.read_snapshot()).get(records.ROUNDS, round) is not None:
-                raise
-            archived_report: RoundReport = await self.get_round(round)
-            return archived_report
-        site_indices = list_uploader_indices(snapshot, round)
-        uploads = snapshot.get_all(records.UPLOADS.select_round(round)).values()
-        image_shares = {upload.site_index: upload.image_share for upload in uploads}
-        inputs = messages.RoundInputsReport(
-            round_.settings.aggregation,
-            site_indices,
-            closure.fault_budgets,
-            exclusions,
-            round_.parent_state_sha256,
-            [image_shares[index] for index in site_indices],
-        )
-        return replace(report, inputs=inputs)
+            # An archival since `snapshot` deletes the round's statistics.
+            details = await self.round_details.read_details(await self.store.read_snapshot(), round)
+        return replace(report, **asdict(details))
 
     @operator_route("GET", "rounds/{round}/forecast")
-    async def forecast_round(self, round: Ordinal) -> messages.RoundForecast:
+    async def forecast_round(self, round: Ordinal) -> RoundForecast:
         """Whether a close now would replace the trusted labels with none."""
         snapshot = await self.store.read_snapshot()
         round_, latest = snapshot.get(records.ROUNDS, round), get_latest_teacher(snapshot)
         if not (round_ and round_.is_open and latest and any(latest.manifest.coverage)):
-            return messages.RoundForecast(False)
-        min_uploads = rounds.get_min_uploads(snapshot, round_, self.rule)
-        return messages.RoundForecast(
-            rounds.count_voting_uploads(snapshot, round) >= min_uploads
-            and not (await self.screener.screen_round(snapshot, round_)).quorum_count
+            return RoundForecast(False)
+        min_uploads = get_min_uploads(snapshot, round_, self.rule)
+        return RoundForecast(
+            count_voting_uploads(snapshot, round) >= min_uploads
+            and not await self.screener.has_any_quorum(snapshot, round_)
         )
 
     @operator_route("POST", "rounds/{round}/close")
     async def close_round(self, caller: Caller, round: Ordinal) -> RoundReport:
         """Close a round that has round.min_uploads uploads. No effect unless it is open."""
-        await self.actions.run_action(caller, rounds.close_round, round, self.rule)
+        await self.actions.run_action(caller, transitions.close_round, round, self.rule)
         return await self.get_round(round)
 
     @operator_route("POST", "rounds/{round}/abandon")
     async def abandon_round(self, caller: Caller, round: Ordinal) -> RoundReport:
         """Discard an unpublished round and its uploads."""
-        await self.actions.run_action(caller, rounds.abandon_round, round, self.rule)
+        await self.actions.run_action(caller, transitions.abandon_round, round, self.rule)
         return await self.get_round(round)
 
     @operator_route("GET", "sites/categories")
-    async def get_site_categories(self) -> messages.SiteCategories:
+    async def get_site_categories(self) -> SiteCategories:
         """Whether each site's votes on each finding counted in the latest version."""
         await self.store.read_snapshot()
         if publication := await self.publications.read_latest():
-            return messages.SiteCategories(
+            return SiteCategories(
                 publication.manifest.round,
                 [f.finding for f in publication.findings],
                 publication.sites,
             )
-        return messages.SiteCategories(None, self.proxy_sets.get_current_set().findings, {})
-
-    async def _find_last_categories(self, latest: dict[str, list[str]]) -> dict[str, list[str]]:
-        """Replace the categories of each site that missed the round by those of its last upload."""
-        categories = dict(latest)
-        # A history that cannot be read must not hide the status.
-        with suppress(ApiError):
-            for site in (await self.site_recorder.read_histories(self.store.snapshot)).sites:
-                if NO_UPLOAD in latest.get(site.name, ()):
-                    categories[site.name] = [span.category for span in site.spans]
-        return categories
+        return SiteCategories(None, self.proxy_sets.get_current_set().findings, {})
 
     async def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
         report, now = reports.describe_round(snapshot, round_, self.rule), self.get_time()
+        if is_task_closed(snapshot):
+            return report
         screening = None
         if report.awaits_screening and (
-            now >= round_.deadline or rounds.has_all_receipts(snapshot, round_.number)
+            now >= round_.deadline or has_all_receipts(snapshot, round_.number)
         ):
             with suppress(ApiError, TimeoutError):
                 async with asyncio.timeout(SCREENING_TIMEOUT_SECONDS):
                     screening = await self.screener.screen_round(snapshot, round_)
-        return replace(report, remedy=find_remedy(snapshot, round_, self.rule, screening, now))
+        remedy = find_remedy(snapshot, round_, self.rule, screening, now)
+        if remedy and screening:
+            sparse = await read_sparse_findings(snapshot, round_.number, self.round_details.keyring)
+            remedy = describe_sparse_uploads(sparse) + remedy
+        return replace(report, remedy=remedy and add_task_option(remedy, snapshot.task))

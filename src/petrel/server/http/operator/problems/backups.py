@@ -4,9 +4,10 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import backups, records
-from petrel.protocol.cluster_problems import ClusterProblem
-from petrel.server.http.operator.problems.wording import format_duration
+from petrel.metadata import records
+from petrel.metadata.recovery import backups
+from petrel.protocol.operator.problems import ClusterProblem
+from petrel.protocol.wording import format_duration
 
 
 def find_backup_problems(snapshot: Snapshot, now: datetime) -> Iterator[ClusterProblem]:

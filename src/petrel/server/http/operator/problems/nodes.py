@@ -3,9 +3,10 @@
 from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 
-from petrel.protocol.admin_messages import ClusterStatus, NodeReport
-from petrel.protocol.cluster_problems import ClusterProblem
-from petrel.server.http.operator.problems.wording import format_count, format_duration
+from petrel.protocol.operator.nodes import RegionReport
+from petrel.protocol.operator.problems import ClusterProblem
+from petrel.protocol.operator.status import ClusterStatus, NodeReport
+from petrel.protocol.wording import format_count, format_duration
 
 LOW_DISK_FRACTION = 0.1
 LOW_DISK_BYTES = 200 * 10**9
@@ -17,7 +18,9 @@ CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_divergence(status.nodes)
     yield from _find_branches(status.nodes)
-    yield from _find_failures(status.nodes, status.fault_tolerance)
+    voters = [node for node in status.nodes if not node.is_joining]
+    yield from _find_failures(voters, status.fault_tolerance)
+    yield from _find_large_regions(status.regions, status.fault_tolerance)
     yield from _find_full_disks(status.nodes)
     yield from _find_faults(status.nodes)
     yield from _find_low_disks(status.nodes)
@@ -85,9 +88,9 @@ def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterato
             "unreachable",
             "warning" if margin > 0 else "critical",
             f"No answer from {_format_nodes(unreachable)}",
-            [consequence],
-            f"Start {_format_nodes(unreachable)}; a node that hangs needs a restart. After a lost "
-            "disk, see 'Replace a node' in docs/operations.md.",
+            [consequence, *map(_describe_absence, unreachable)],
+            f"Start {_format_nodes(unreachable)}; a node that hangs needs a restart. Replace one "
+            "that lost its disk or will not return: see 'Replace a node' in docs/operations.md.",
             ["systemctl restart petrel"],
         )
     if unready := [node for node in nodes if node.state == "not_ready" and not node.is_diverged]:
@@ -98,6 +101,33 @@ def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterato
             [*(f"Node {node.index}: {node.detail}" for node in unready), consequence],
             "A node that has just started becomes ready by itself. Otherwise read its log.",
             ["journalctl --unit petrel --output cat"],
+        )
+
+
+def _describe_absence(node: NodeReport) -> str:
+    if node.is_absent:
+        return f"Node {node.index} is absent, so the others can restart without it."
+    return (
+        f"Restart no other node yet: a recovery waits for node {node.index} until it has been "
+        "silent for two minutes."
+    )
+
+
+def _find_large_regions(
+    regions: Sequence[RegionReport], fault_tolerance: int
+) -> Iterator[ClusterProblem]:
+    if len(regions) > 1 and (large := [r for r in regions if len(r.nodes) > fault_tolerance]):
+        yield ClusterProblem(
+            "large_region",
+            "warning",
+            f"The cluster does not survive the loss of {' or '.join(r.name for r in large)}",
+            [
+                f"Region {region.name} has {format_count(len(region.nodes), 'node')}, and "
+                f"{fault_tolerance} may fail."
+                for region in large
+            ],
+            "Use at least three regions, each with fewer than half of the nodes.",
+            ["petrel node add CLUSTER_DIRECTORY --host HOST --region REGION"],
         )
 
 
@@ -174,18 +204,14 @@ def _find_expiring_certificates(
     limit = now + CERTIFICATE_WARNING_PERIOD
     if expiring := [(node, expiry) for node, expiry in expiries if expiry and expiry < limit]:
         remaining = min(expiry for _, expiry in expiring) - now
-        title, restart = f"expires in {format_duration(remaining)}", "one node at a time"
-        if has_expired := remaining < timedelta(0):
-            title, restart = (
-                "has expired",
-                "those nodes together; a renewed one refuses them",
-            )
+        has_expired = remaining < timedelta(0)
+        title = "has expired" if has_expired else f"expires in {format_duration(remaining)}"
         yield ClusterProblem(
             "certificate",
             "critical" if has_expired else "warning",
             f"A certificate {title}",
             [f"Node {node.index}: {expiry:%Y-%m-%d}." for node, expiry in expiring],
-            f"Renew them, copy them to the nodes, and restart {restart}.",
+            "Renew them, and copy them to the nodes, which load them without a restart.",
             ["petrel cluster renew-certificates CLUSTER_DIRECTORY"],
         )
 

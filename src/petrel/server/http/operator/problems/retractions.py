@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata.lost_retractions import LOST_RETRACTIONS
-from petrel.protocol.cluster_problems import ClusterProblem
+from petrel.metadata.records import LOST_RETRACTIONS
+from petrel.protocol.operator.problems import ClusterProblem
 
 
 def find_retraction_problems(snapshot: Snapshot) -> Iterator[ClusterProblem]:
@@ -12,6 +12,7 @@ def find_retraction_problems(snapshot: Snapshot) -> Iterator[ClusterProblem]:
     retractions = snapshot.get_all(LOST_RETRACTIONS).values()
     if earliest := min(retractions, key=lambda each: each.first_version, default=None):
         doubt = "" if earliest.is_confirmed else " A retired key signed it, so it may be forged."
+        cause = "lost-retraction" if earliest.is_confirmed else "unconfirmed-retraction"
         yield ClusterProblem(
             "lost_retraction",
             "critical",
@@ -21,6 +22,6 @@ def find_retraction_problems(snapshot: Snapshot) -> Iterator[ClusterProblem]:
                 "The retracted labels are in use again.",
             ],
             "Repeat the retraction, or keep the labels with "
-            "`petrel round resume --confirm-repeated --publish-suspended`.",
+            f"`petrel round resume --confirm-repeated --override {cause}`.",
             [earliest.format_command()],
         )

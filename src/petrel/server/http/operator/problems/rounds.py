@@ -3,11 +3,12 @@
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 
-from petrel.metadata.incidents import describe_resume_options, describe_suspended_votes
-from petrel.metadata.lost_changes import CONFIRMATION_REQUEST
-from petrel.protocol.admin_messages import ClusterStatus, Fork, Pause, RoundReport
-from petrel.protocol.cluster_problems import ClusterProblem
-from petrel.server.http.operator.problems.wording import format_count, format_duration
+from petrel.metadata.recovery.lost_changes import CONFIRMATION_REQUEST
+from petrel.protocol.operator.problems import ClusterProblem
+from petrel.protocol.operator.rounds import Pause, ResumeBlocker, RoundReport
+from petrel.protocol.operator.status import ClusterStatus
+from petrel.protocol.recovery.forks import Fork
+from petrel.protocol.wording import format_count, format_duration
 
 MAX_PUBLICATION_DELAY = timedelta(minutes=2)
 
@@ -22,7 +23,7 @@ def find_round_problems(
     elif status.unconfirmed_fork:
         yield _describe_unconfirmed_fork(status.unconfirmed_fork)
     if status.pause:
-        yield _describe_pause(status.pause, status.suspended_votes, now)
+        yield _describe_pause(status.pause, status.resume_blockers, now)
         return
     if not status.fork and oldest_close_time and now - oldest_close_time > MAX_PUBLICATION_DELAY:
         yield _describe_late_publication(status.unpublished_rounds[0], now - oldest_close_time)
@@ -64,9 +65,11 @@ def _describe_unconfirmed_fork(fork: Fork) -> ClusterProblem:
     )
 
 
-def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) -> ClusterProblem:
+def _describe_pause(pause: Pause, blockers: list[ResumeBlocker], now: datetime) -> ClusterProblem:
+    """The remedy has no site's name, because the dashboard reads its backticks as markup."""
     reason = f": {pause.reason}" if pause.reason else "."
-    remedies, command = [describe_resume_options(votes)] if votes else [], "petrel round resume"
+    remedies = ["First remove each cause with its command, or accept it."] if blockers else []
+    command = "petrel round resume"
     if pause.needs_confirmation:
         remedies, command = [*remedies, CONFIRMATION_REQUEST], f"{command} --confirm-repeated"
     return ClusterProblem(
@@ -76,10 +79,10 @@ def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) ->
         [
             f"Paused by {pause.actor} {format_duration(now - pause.paused_at)} ago{reason}",
             "Uploads are saved, but no round closes or is published.",
-            *([describe_suspended_votes(votes)] if votes else []),
+            *(f"{each.detail}; {each.format_override()} accepts that." for each in blockers),
         ],
         " ".join(remedies) or "End the pause once its cause is resolved.",
-        [*(f"petrel round abandon {number}" for number in votes), command],
+        [*dict.fromkeys(blocker.command for blocker in blockers), command],
     )
 
 

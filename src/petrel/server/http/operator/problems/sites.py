@@ -1,24 +1,47 @@
 """The problems of sites. A correlated group is none: honest sites that share a model form one."""
 
 import shlex
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
-from petrel.protocol.cluster_problems import ClusterProblem
-from petrel.server.http.operator.enrolments import Enrolment
-from petrel.server.http.operator.problems.wording import (
+from petrel.protocol.operator.problems import ClusterProblem
+from petrel.protocol.operator.status import ClusterStatus
+from petrel.protocol.sparse_votes import (
+    SPARSE_CAUSE,
+)
+from petrel.protocol.wording import (
+    MAX_LISTED_NAMES,
     format_count,
     format_names,
 )
+from petrel.server.history.quality import is_replacement
+from petrel.server.http.operator.enrolments import Enrolment
+from petrel.server.publishing.site_categories import (
+    COUNTED_CATEGORIES,
+    SPARSE,
+)
 
 
-def find_site_problems(
-    enrolment: Enrolment, categories: Mapping[str, Sequence[str]]
-) -> Iterator[ClusterProblem]:
-    def list_active_sites(*selected: str) -> list[str]:
-        names = (site.name for site in enrolment.sites if site.state == "active")
-        return [name for name in names if not set(selected).isdisjoint(categories.get(name, ()))]
-
-    if names := list_active_sites("constant", "uncorrelated"):
+def find_site_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterator[ClusterProblem]:
+    by_category, teacher = enrolment.names_by_category, status.latest_teacher
+    uncorrelated = by_category["uncorrelated"]
+    # If the consensus may be wrong, a disagreement with it is no evidence against a site.
+    alerted = {alert.finding for alert in status.alerts}
+    doubted = [f for f in uncorrelated if f in alerted or (teacher and is_replacement(teacher))]
+    yield from _describe_disagreement(enrolment, doubted)
+    ignored = [names for finding, names in uncorrelated.items() if finding not in doubted]
+    explained = {each.finding for each in status.findings if each.gap_reason == "sparse_votes"}
+    sparse = {f: names for f, names in by_category[SPARSE].items() if f not in explained}
+    if names := sorted({*chain(*sparse.values())}):
+        yield ClusterProblem(
+            "sparse_sites",
+            "notice",
+            f"Too few images are scored by {format_count(len(names), 'site')}",
+            [format_names(names), f"{format_names([*sparse])}: {SPARSE_CAUSE}"],
+            "Their receipts say so. Ask them to score more images, if the finding applies to more.",
+            [_format_command("petrel site categories", names)],
+        )
+    if names := sorted({*chain(*ignored, *by_category["constant"].values())}):
         yield ClusterProblem(
             "ignored_sites",
             "notice",
@@ -40,9 +63,35 @@ def find_site_problems(
         yield ClusterProblem(
             "outdated_sites",
             "notice",
-            f"The new proxy set is not accepted by {format_count(len(names), 'site')}",
+            f"The new proxy set is not scored by {format_count(len(names), 'site')}",
             [format_names(names), "They abstain on its added images and findings."],
-            "Ask each site to score the new set, and then to run `petrel proxy-set accept`.",
+            "Ask each site to score `petrel proxy-set export --newest`, and to upload with that "
+            "set's --proxy-set-id.",
+        )
+
+
+def _describe_disagreement(enrolment: Enrolment, findings: list[str]) -> Iterator[ClusterProblem]:
+    by_category, details = enrolment.names_by_category, []
+    for finding in findings:
+        counted = [
+            name for each in COUNTED_CATEGORIES for name in by_category[each].get(finding, ())
+        ]
+        ignored = by_category["uncorrelated"][finding]
+        if counted:
+            details.append(
+                f"{finding}: the labels came from {format_count(len(counted), 'site')} "
+                f"({format_names(counted)}), against {len(ignored)} whose votes were ignored "
+                f"({format_names(ignored)})."
+            )
+    if details:
+        yield ClusterProblem(
+            "disagreeing_sites",
+            "notice",
+            "The sites disagree on labels that may be wrong",
+            details[:MAX_LISTED_NAMES],
+            "If the labels are wrong, the cause is among the counted sites, and the ignored ones "
+            "may be right. Check both sides before you suspend any site.",
+            ["petrel site categories"],
         )
 
 

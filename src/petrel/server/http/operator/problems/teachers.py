@@ -3,22 +3,28 @@
 import re
 from collections.abc import Iterator, Sequence
 
-from petrel.protocol.admin_messages import ClusterStatus, FindingReport
-from petrel.protocol.cluster_problems import ClusterProblem, Severity
-from petrel.protocol.history_messages import TeacherAlert
+from msgspec.structs import replace
+
 from petrel.protocol.messages import Retraction
-from petrel.server.http.operator.problems.wording import (
+from petrel.protocol.operator.problems import ClusterProblem, Severity
+from petrel.protocol.operator.status import ClusterStatus, FindingReport
+from petrel.protocol.wording import (
     MAX_LISTED_NAMES,
     format_count,
     format_names,
 )
+from petrel.server.http.operator.enrolments import Enrolment
+from petrel.server.publishing.site_categories import (
+    SUSPENDED,
+)
+
+VOTE_REASONS = ("abstentions", "sparse_votes", "screening")
 
 
-def find_teacher_problems(
-    status: ClusterStatus, next_findings: Sequence[FindingReport]
-) -> Iterator[ClusterProblem]:
+def find_teacher_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterator[ClusterProblem]:
+    next_findings = enrolment.findings
     if status.alerts:
-        yield _describe_alerts(status.alerts, status.latest_version)
+        yield _describe_alerts(status)
     # The current rosters decide these gaps, whatever the latest version shows.
     blocked = [finding for finding in next_findings if finding.gap_reason == "roster"]
     small = [finding for finding in blocked if finding.roster_size]
@@ -37,37 +43,61 @@ def find_teacher_problems(
     yield from _describe_gaps("roster", "warning", "Withheld until sites are resumed", suspended)
     if (teacher := status.latest_teacher) is None:
         return
+    published = {f.finding for f in status.findings if f.coverage}
+    at_risk = [f for f in next_findings if f.gap_reason in VOTE_REASONS and f.finding in published]
+    yield from _describe_gaps("at_risk", "warning", "Likely withheld in the next version", at_risk)
     yield from _describe_limited_groups(status.findings)
+    yield from _describe_image_type_biases(status.findings)
     if retraction := teacher.find_retraction(teacher.parent_version or 0):
         yield _describe_retraction(retraction, teacher.version)
     blocked_names = {finding.finding for finding in blocked}
     gaps = [f for f in status.findings if f.gap_reason and f.finding not in blocked_names]
-    withheld = [f for f in gaps if f.gap_reason != "roster" and not f.coverage]
-    partial = [f for f in gaps if f.gap_reason != "roster" and f.coverage]
+    gaps = [_update_gap(gap, enrolment) for gap in gaps]
+    withheld = [f for f in gaps if f.gap_reason and not f.coverage]
+    partial = [f for f in gaps if f.gap_reason and f.coverage]
     suffix = f"in version {teacher.version}"
     yield from _describe_gaps("withheld", "warning", f"Withheld {suffix}", withheld)
     yield from _describe_gaps("partial", "notice", f"Partly withheld {suffix}", partial)
-    if restored := [f.finding for f in gaps if f.gap_reason == "roster"]:
+    if restored := [f.finding for f in gaps if not f.gap_reason]:
         yield ClusterProblem(
             "roster_restored",
             "notice",
             f"Withheld until the next version: {format_names(restored)}",
-            ["Enough sites are approved now."],
-            "Nothing has to be done.",
+            ["The voters have changed since. They suffice if their votes pass screening."],
+            "Check the next version.",
         )
 
 
-def _describe_alerts(alerts: Sequence[TeacherAlert], latest_version: int | None) -> ClusterProblem:
-    first_version = min(alert.version for alert in alerts)
-    findings = list(dict.fromkeys(alert.finding for alert in alerts))
+def _update_gap(gap: FindingReport, enrolment: Enrolment) -> FindingReport:
+    """Replace a cause that the operator has removed by the one that remains, if any."""
+    has_resumed_sites = gap.finding in enrolment.names_by_category[SUSPENDED]
+    predicted = next((each for each in enrolment.findings if each.finding == gap.finding), gap)
+    has_new_roster = predicted.roster_size != gap.roster_size
+    is_outdated = (
+        gap.gap_reason == "roster"
+        or (gap.gap_reason == "suspensions" and has_resumed_sites)
+        or (gap.gap_reason in VOTE_REASONS and has_new_roster and not gap.coverage)
+    )
+    return replace(predicted, coverage=gap.coverage) if is_outdated else gap
+
+
+def _describe_alerts(status: ClusterStatus) -> ClusterProblem:
+    first_version = min(alert.version for alert in status.alerts)
+    findings = list(dict.fromkeys(alert.finding for alert in status.alerts))
+    details = [f"{alert.finding}: {alert.detail}" for alert in status.alerts[:MAX_LISTED_NAMES]]
+    if others := status.alerts[MAX_LISTED_NAMES:]:
+        names = ", ".join(dict.fromkeys(alert.finding for alert in others))
+        details.append(f"An acceptance also ends the history's other alerts, on {names}.")
+    commands = [] if status.pause else ["petrel round pause"]
     return ClusterProblem(
         "teacher_alert",
         "critical",
         f"The teacher may be wrong since version {first_version}: {format_names(findings)}",
-        [f"{alert.finding}: {alert.detail}" for alert in alerts[:MAX_LISTED_NAMES]],
-        f"If the change is expected, run `petrel teacher accept {latest_version}`. Otherwise "
-        "pause, suspend the sites that caused it, and retract, as in docs/incidents.md.",
-        ["petrel round pause", f"petrel teacher retract {first_version} --reason REASON"],
+        details,
+        f"If the change is expected, run `petrel teacher accept {status.latest_version}`. "
+        f"Otherwise {'pause, ' if commands else ''}retract, and keep the sites that caused it "
+        "suspended, as in docs/incidents.md.",
+        [*commands, f"petrel teacher retract {first_version} --reason REASON"],
     )
 
 
@@ -92,7 +122,7 @@ def _describe_retraction(retraction: Retraction, version: int) -> ClusterProblem
 
 
 def _describe_limited_groups(findings: Sequence[FindingReport]) -> Iterator[ClusterProblem]:
-    """Families are no problem: most networks have sites that share a model."""
+    """Correlated groups are no problem: most networks have sites that share a model."""
     details = [
         f"{finding.finding}: {group.site_count} sites move together on "
         + (f"about {group.image_count:,}" if group.image_count else "some")
@@ -105,10 +135,23 @@ def _describe_limited_groups(findings: Sequence[FindingReport]) -> Iterator[Clus
         yield ClusterProblem(
             "limited_groups",
             "notice",
-            f"The joint pull of {format_count(len(details), 'group')} of sites is limited",
+            f"The joint influence of {format_count(len(details), 'group')} of sites is limited",
             details[:MAX_LISTED_NAMES],
             "Nothing needs action. Their votes count wherever they do not move together, and "
             "honest specialists form such groups as colluders do.",
+        )
+
+
+def _describe_image_type_biases(findings: Sequence[FindingReport]) -> Iterator[ClusterProblem]:
+    if names := [finding.finding for finding in findings if finding.has_image_type_bias]:
+        yield ClusterProblem(
+            "image_type_bias",
+            "notice",
+            "Sites disagree on the level of images that only some of them score",
+            names[:MAX_LISTED_NAMES],
+            "Those labels follow most of their voters, but the sites that also score other images "
+            "differ from them by over 1.5 logits. The uploads cannot show which side is right, so "
+            "compare the labels of each image type with known diagnoses.",
         )
 
 

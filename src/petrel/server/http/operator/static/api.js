@@ -17,9 +17,11 @@ export const fetchReachability = () => fetchDocument("/dashboard/reachability", 
 
 export class Session {
   #headers;
+  #prefix;
   #cache = new Map();
 
-  constructor(token) {
+  constructor(token, task) {
+    this.#prefix = task ? `/v1/tasks/${encodeURIComponent(task)}` : "/v1";
     this.#headers = { Authorization: `Bearer ${token}` };
   }
 
@@ -56,7 +58,7 @@ export class Session {
   }
 
   #fetch(path) {
-    return fetchDocument(`/v1/admin/${path}`, this.#headers);
+    return fetchDocument(`${this.#prefix}/admin/${path}`, this.#headers);
   }
 
   async #fetchCached(path, key, isComplete = () => true) {

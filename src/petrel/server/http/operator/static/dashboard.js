@@ -51,6 +51,12 @@ function selectVersion(index) {
   showTrends();
 }
 
+function showTasks({ task, tasks }) {
+  const describeTask = ({ name, closed_at: closedAt, is_paused: isPaused }) => name + (closedAt ? " (closed)" : isPaused ? " (paused)" : "");
+  updateContent("#task", tasks.map((each) => createElement("option", { value: each.name, "data-key": each.name }, describeTask(each))));
+  Object.assign(select("#task"), { hidden: tasks.length < 2, value: task });
+}
+
 function showSites() {
   const rows = joinSites(documents);
   const options = Object.entries(SITE_FILTERS).map(([value, [label, isSelected]]) =>
@@ -77,6 +83,7 @@ function showPage(outage) {
   updateContent("#nodes", renderNodes(status, outage));
   updateContent("#findings", renderFindings(documents));
   updateContent("#privacy", renderPrivacy(documents.privacy));
+  showTasks(status);
   showTrends();
   showSites();
 }
@@ -112,10 +119,10 @@ async function pollCluster() {
 function switchToken(token, errorMessage = "") {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
-  session = token && new Session(token);
+  session = token && new Session(token, new URLSearchParams(location.search).get("task"));
   documents = null;
   document.title = "Petrel";
-  select("main").hidden = true;
+  select("main").hidden = select("#task").hidden = true;
   select("#sign-in").hidden = Boolean(token);
   select("#sign-out").hidden = !token;
   select("#cluster").textContent = select("#updated").textContent = "";
@@ -152,6 +159,7 @@ function limitSites(limit) {
 const listen = (selector, type, listener) => select(selector).addEventListener(type, listener);
 listen("#sign-in", "submit", signIn);
 listen("#sign-out", "click", () => switchToken(null));
+listen("#task", "change", ({ target }) => (location.search = `?task=${target.value}`));
 listen("#problems", "click", copyCommand);
 listen("#trend-finding", "change", showTrends);
 listen("#version-count", "change", pollCluster);

@@ -3,7 +3,7 @@
 import { computeRange, createLineChart, createShareChart } from "./charts.js";
 import { createBlock, createSpan, createState, createTable } from "./dom.js";
 import { formatNumber, formatShare } from "./format.js";
-import { METRICS, getComparableSeries, getSeries, renderTrend } from "./trends.js";
+import { METRICS, getSeries, renderTrend } from "./trends.js";
 
 function renderPublication(report, teacher) {
   if ((report?.coverage ?? null) === null) return createState("neutral", "Not yet published");
@@ -24,7 +24,7 @@ function renderScore(versions, finding) {
     "score",
     createBlock("sparkline", createLineChart(values, computeRange(values, METRICS.auroc))),
     createSpan("", values.at(-1) === null ? "–" : METRICS.auroc.format(values.at(-1))),
-    renderTrend(getComparableSeries(versions, "auroc", finding), METRICS.auroc),
+    renderTrend(versions, "auroc", finding),
   );
 }
 

@@ -29,11 +29,16 @@ function formatFigures(node, now) {
   ];
 }
 
-export function renderNodes({ nodes, server_time: now }, outage) {
+function formatLocation(node, regions) {
+  const region = regions.find((each) => each.nodes.includes(node.index));
+  return region ? `Node ${node.index} in ${region.name}` : `Node ${node.index}`;
+}
+
+export function renderNodes({ nodes, regions, server_time: now }, outage) {
   const rows = nodes.map((node) => [
     node.index,
     [
-      [createBlock("", `Node ${node.index}`), createBlock("muted", new URL(node.endpoint).host)],
+      [createBlock("", formatLocation(node, regions)), createBlock("muted", new URL(node.endpoint).host)],
       createState(...describeState(node, outage)),
       ...formatFigures(node, now),
     ],

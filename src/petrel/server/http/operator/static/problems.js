@@ -24,7 +24,7 @@ function renderCommand(command) {
 
 function renderProblem({ key, severity, title, details, remedy, commands, links = [] }, index) {
   const isExpanded = severity !== "notice" && index < EXPANDED_PROBLEM_COUNT;
-  const anchors = links.map((url) => createElement("a", { href: `${url}/dashboard` }, new URL(url).host));
+  const anchors = links.map((url) => createElement("a", { href: `${url}/dashboard${location.search}` }, new URL(url).host));
   return createElement(
     "details",
     { class: "problem", "data-key": key, open: isExpanded && "" },

@@ -8,8 +8,9 @@ const SHOWN_ROUND_COUNT = 24;
 const CATEGORIES = {
   constant: ["warning", "Ignored", "Its scores do not vary"],
   uncorrelated: ["warning", "Ignored", "Its scores do not follow the consensus"],
+  sparse: ["warning", "Ignored", "It scores too few of the images"],
   weak: ["warning", "Failed screening", "Its scores barely follow the consensus"],
-  disputed: ["notice", "Not counted", "The finding's few voters contradict each other"],
+  disputed: ["notice", "Not counted", "The finding's voters contradict each other"],
   correlated_group: ["notice", "Shares its weight", "Similar to other sites, as with a shared model; not a fault"],
   suspended: ["neutral", "Not counted", "It was suspended"],
 };
@@ -65,6 +66,7 @@ export function joinSites({ status, sites, categories, siteHistories }) {
 
 function renderState({ state, first_round: firstRound, last_round: lastRound }) {
   if (state === "suspended") return createState("warning", "Suspended");
+  if (state === "download-only") return "Download only";
   if (state === "scheduled") return `Joins in round ${firstRound}`;
   if (state === "departed") return `Left after round ${lastRound}`;
   return state === "revoked" ? "Revoked" : "Active";

@@ -4,12 +4,18 @@ import { createBlock, createNote, createState, createTable } from "./dom.js";
 import { formatCount, formatEpsilon, formatOffset } from "./format.js";
 import { describeRound } from "./round.js";
 
-function describeNodes({ nodes, fault_tolerance: faultTolerance }, outage) {
+function describeRegions(regions) {
+  if (regions.length < 2) return "";
+  const names = regions.filter((region) => !region.survives_loss).map((region) => region.name);
+  return names.length ? `; needs ${names.join(", ")}` : ", or of any region";
+}
+
+function describeNodes({ nodes, regions, fault_tolerance: faultTolerance }, outage) {
   if (outage) return ["Unknown", "critical", "No current status"];
   const readyCount = nodes.filter((node) => node.state === "ready").length;
-  const margin = faultTolerance - (nodes.length - readyCount);
+  const margin = faultTolerance - nodes.filter((node) => node.state !== "ready" && !node.is_joining).length;
   const note = margin > 0 ? `Tolerates the loss of ${formatCount(margin, "node")}` : "No node may fail";
-  return [`${readyCount} of ${nodes.length} ready`, readyCount < nodes.length && "warning", note];
+  return [`${readyCount} of ${nodes.length} ready`, readyCount < nodes.length && "warning", note + describeRegions(regions)];
 }
 
 function describeTeacher({ latest_teacher: teacher, server_time: now }) {

@@ -5,6 +5,7 @@ import { createBlock, createElement, createNote, createSpan } from "./dom.js";
 import { formatDate, formatEpsilon, formatNumber, formatSeconds, formatShare } from "./format.js";
 
 const formatScore = (score) => formatNumber(score, 3);
+const SPEED_VERDICTS = ["faster", "slower"];
 
 // `direction` is 1 if higher is better, and -1 if lower is. A difference counts once it exceeds
 // both `tolerance` and `relativeTolerance` of the earlier level.
@@ -19,12 +20,12 @@ export const METRICS = {
   change: { label: "Change from previous", format: formatScore, tolerance: 0.02, minSpan: 0.1, startsAtZero: true },
   upload_count: { label: "Uploads", format: formatNumber, direction: 1, relativeTolerance: 0.05, startsAtZero: true },
   round_seconds: {
-    label: "Round duration", format: formatSeconds, direction: -1, tolerance: 30, relativeTolerance: 0.25,
-    startsAtZero: true,
+    label: "Round duration", format: formatSeconds, direction: -1, tolerance: 2, relativeTolerance: 0.25,
+    startsAtZero: true, verdicts: SPEED_VERDICTS,
   },
   publication_seconds: {
     label: "Publication time", format: formatSeconds, direction: -1, tolerance: 1, relativeTolerance: 0.25,
-    startsAtZero: true,
+    startsAtZero: true, verdicts: SPEED_VERDICTS,
   },
   epsilon: { label: "Privacy loss ε", format: formatEpsilon, tolerance: 0.005, startsAtZero: true },
 };
@@ -64,7 +65,7 @@ function getFindingSeries(versions, name, finding) {
 
 // The values that "better" and "worse" compare. Every version's mean score is over the same findings,
 // because withholding a difficult one would otherwise look like an improvement.
-export function getComparableSeries(versions, name, finding) {
+function getComparableSeries(versions, name, finding) {
   if (!["auroc", "average_precision"].includes(name)) return getSeries(versions, name, finding);
   if (finding) return getFindingSeries(versions, name, finding);
   const listSummaries = (version) => version.findings.filter((summary) => summary[name] !== null);
@@ -77,21 +78,35 @@ export function getComparableSeries(versions, name, finding) {
   });
 }
 
-// Compares the value at `index` with the median of the first quarter of the earlier ones. The median
-// of all of them would show only half of a steady change.
-export function renderTrend(values, metric, index = values.length - 1) {
-  const { format, direction, tolerance = 0, relativeTolerance = 0 } = metric;
-  const known = dropNulls(values.slice(0, index));
-  const earlier = known.slice(0, Math.ceil(known.length / 4)).sort((a, b) => a - b);
-  if (!earlier.length || values[index] === null) return createSpan("trend muted");
-  const median = earlier[earlier.length >> 1];
-  const difference = values[index] - median;
-  if (Math.abs(difference) <= Math.max(tolerance, relativeTolerance * median)) {
-    return createSpan("trend muted", "Steady");
-  }
-  const amount = `${difference > 0 ? "▲" : "▼"} ${format(Math.abs(difference))}`;
-  if (!direction) return createSpan("trend muted", amount);
-  return difference * direction > 0 ? createSpan("trend good", `${amount} better`) : createSpan("trend warning", `${amount} worse`);
+// The index of the median in each quarter of the values before `index`, oldest first.
+function listQuarterMedianIndices(values, index) {
+  const known = [...values.keys()].filter((each) => each < index && values[each] !== null);
+  const quarters = Map.groupBy(known, (_, position) => Math.floor((4 * position) / known.length));
+  return [...quarters.values()].map((quarter) => quarter.sort((a, b) => values[a] - values[b])[quarter.length >> 1]);
+}
+
+// Compares a version with the first quarter of the earlier ones, or with their best quarter if it is
+// worse than that. A loss after a gain would otherwise read as an improvement.
+export function renderTrend(versions, name, finding, index = versions.length - 1) {
+  const { format, direction = 0, tolerance = 0, relativeTolerance = 0, verdicts = ["better", "worse"] } = METRICS[name];
+  const values = getComparableSeries(versions, name, finding);
+  const medianIndices = listQuarterMedianIndices(values, index);
+  if (!medianIndices.length || values[index] === null) return createSpan("trend muted");
+  const computeSign = (series, earlierIndex) => {
+    const difference = series[index] - series[earlierIndex];
+    return Math.abs(difference) > Math.max(tolerance, relativeTolerance * series[earlierIndex]) ? Math.sign(difference) : 0;
+  };
+  const bestIndex = medianIndices.reduce((best, each) => (direction * (values[each] - values[best]) > 0 ? each : best));
+  const isWorse = direction * computeSign(values, bestIndex) < 0;
+  const referenceIndex = isWorse ? bestIndex : medianIndices[0];
+  const sign = computeSign(values, referenceIndex);
+  const scope = sign === computeSign(getSeries(versions, name, finding), referenceIndex) ? "" : " on shared cells";
+  if (!sign) return createSpan("trend muted", `Steady${scope}`);
+  const amount = `${sign > 0 ? "▲" : "▼"} ${format(Math.abs(values[index] - values[referenceIndex]))}`;
+  const reference = `v${versions[referenceIndex].version}${scope}`;
+  if (isWorse) return createSpan("trend warning", `${amount} ${verdicts[1]} than ${reference}`);
+  if (!direction || scope) return createSpan("trend muted", `${amount} since ${reference}`);
+  return createSpan("trend good", `${amount} ${verdicts[0]} than ${reference}`);
 }
 
 function renderChart(name, versions, finding, selectedIndex) {
@@ -109,7 +124,7 @@ function renderChart(name, versions, finding, selectedIndex) {
       {},
       createBlock("muted", metric.label),
       createSpan("value", value === null ? "–" : metric.format(value)),
-      renderTrend(getComparableSeries(versions, name, finding), metric, selectedIndex),
+      renderTrend(versions, name, finding, selectedIndex),
     ),
     createAxes(
       createLineChart(values, range, { selectedIndex, shadedIndices }),
@@ -129,7 +144,7 @@ export function renderTrends(versions, finding, selectedIndex) {
   return [
     createBlock("charts", Object.keys(METRICS).map((name) => renderChart(name, versions, finding, selectedIndex))),
     createNote(
-      "Each figure is compared with the median of the first quarter of the versions shown. ",
+      "Each figure is compared with the median of the first quarter of the versions shown, or of the best quarter if it is worse than that. ",
       versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
       hasScores
         ? "AUROC and average precision are measured on the reference labels that each version published; their comparison ignores cells that were withheld or added."

@@ -1,0 +1,1 @@
+"""Requests to a cluster: endpoints, proxies, retries and failover."""

@@ -1,0 +1,35 @@
+"""The operator's calls on tasks."""
+
+from petrel.client.operator.session import OperatorSession
+from petrel.client.proxy_set import download_proxy_set
+from petrel.protocol.messages import ProxySetInfo
+from petrel.protocol.names import normalize_name
+from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
+
+
+class TaskCalls(OperatorSession):
+    def add_task(self, request: NewTask) -> TaskDetails:
+        return self._post("tasks", request, TaskDetails)
+
+    def close_task(self, name: str) -> TaskDetails:
+        """Abandon the task's open round, and refuse its uploads for ever."""
+        return self._post("tasks/close", TaskSelection(name), TaskDetails)
+
+    def list_overlapping_tasks(self) -> list[TaskDetails]:
+        """Return the other tasks that ever had one of this one's findings and one of its images."""
+        if not (others := [task for task in self.list_tasks() if task.name != self.task]):
+            return []
+        (findings, image_ids), overlapping = self._fetch_all_names(), []
+        for task in others:
+            with self.connect_to_task(task.name) as other:
+                other_findings, other_image_ids = other._fetch_all_names()
+            if findings & other_findings and not image_ids.isdisjoint(other_image_ids):
+                overlapping.append(task)
+        return overlapping
+
+    def _fetch_all_names(self) -> tuple[set[str], set[str]]:
+        """Return the normalized findings and the image IDs of all the task's proxy sets."""
+        infos = self.transport.send_request("GET", "/v1/proxy-sets").decode(list[ProxySetInfo])
+        findings = {normalize_name(finding) for info in infos for finding in info.findings}
+        proxy_sets = (download_proxy_set(info, self.transport) for info in infos)
+        return findings, {image_id for each in proxy_sets for image_id in each.image_ids}

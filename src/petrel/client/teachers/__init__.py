@@ -1,0 +1,1 @@
+"""Waiting for teacher versions, and downloading, verifying and caching them."""

@@ -1,0 +1,224 @@
+"""Obtaining verified teachers on any of the proxy sets. Client documents the calls."""
+
+import logging
+import math
+from collections.abc import Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from functools import partial
+
+from petrel.client.array_order import Enrolment
+from petrel.client.enrolment import EnrolmentReader
+from petrel.client.errors import (
+    HistoryForkError,
+    ProblemError,
+    TransportError,
+)
+from petrel.client.network.download import ProgressCallback, StartedDownload, ignore_progress
+from petrel.client.network.transport import Transport
+from petrel.client.state import StateDirectory
+from petrel.client.teachers.history import HistoryChecker, describe_retraction
+from petrel.client.teachers.store import TeacherStore
+from petrel.client.teachers.teacher import Teacher
+from petrel.client.teachers.wait import ManifestWaiter, ServedManifest
+from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.errors import ErrorCode, VerificationError
+from petrel.protocol.messages import Manifest
+
+PollCallback = Callable[[Manifest | None], object]
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class TeacherOptions:
+    proxy_set_id: str | None = None
+    include_provisional: bool = False
+    on_progress: ProgressCallback = ignore_progress
+
+
+def fetch_latest_manifest(transport: Transport) -> tuple[Manifest | None, bytes]:
+    """Return the cluster's verified answer and its bytes, which may be older than one seen."""
+    try:
+        return _fetch_manifest(transport, "latest")
+    except ProblemError as error:
+        if error.code is not ErrorCode.NO_TEACHER:
+            raise
+        return None, b""
+
+
+def _fetch_manifest(transport: Transport, version: int | str) -> tuple[Manifest, bytes]:
+    document = transport.send_request("GET", f"/v1/teachers/{version}").body
+    return transport.verifier.verify_document(document, Manifest), document
+
+
+class TeacherReader:
+    def __init__(
+        self,
+        transport: Transport,
+        state: StateDirectory,
+        enrolments: EnrolmentReader,
+        history: HistoryChecker,
+    ) -> None:
+        self._transport = transport
+        self._state = state
+        self._enrolments = enrolments
+        self._history = history
+        self._store = TeacherStore(transport, state)
+
+    def get_latest_manifest(self) -> Manifest | None:
+        manifest, document = fetch_latest_manifest(self._transport)
+        if manifest is None:
+            newest = self._read_newest_manifest(self._enrolments.find_enrolment())
+            self._require_usable_answer(None)
+        else:
+            self._require_usable_answer(manifest)
+            newest = self._state.record_manifest(manifest, document)
+        self._history.check_receipt(newest.round if newest else 0)
+        return newest
+
+    def get_cached_teacher(self, options: TeacherOptions) -> Teacher | None:
+        enrolment = self._enrolments.read_stored()
+        newest = self._read_newest_manifest(enrolment) if enrolment else None
+        if enrolment is None or newest is None:
+            return None
+        manifest = self._state.read_downloaded_manifest(newest.cluster_id) or newest
+        if retraction := newest.find_retraction(manifest.version):
+            logger.warning("%s", describe_retraction(manifest.version, retraction))
+            return None
+        # The store keeps codes in memory after any job has deleted them as lost or retracted.
+        is_deleted = self._state.read_cached_version(newest.cluster_id) != manifest.version
+        if is_deleted or self._state.is_recorded_as_lost(manifest):
+            return None
+        if (codes := self._store.read_cached_codes(manifest)) is None:
+            return None
+        return self._build_teacher(manifest, codes, options, enrolment)
+
+    def get_latest_teacher(self, options: TeacherOptions) -> Teacher | None:
+        manifest = self.get_latest_manifest()
+        return self._fetch_teacher(manifest, options) if manifest else None
+
+    def fetch_comparison_teacher(self, options: TeacherOptions) -> Teacher | None:
+        """Return the latest version, but keep a cached teacher that a site received and can use."""
+        if (latest := self.get_latest_manifest()) is None:
+            return None
+        version = self._state.read_cached_version(latest.cluster_id)
+        delivered = self._state.list_delivered_manifests(latest.cluster_id)
+        is_delivered = any(0 < version <= each.version for each in delivered)
+        should_record = not is_delivered or latest.find_retraction(version) is not None
+        return self._fetch_teacher(latest, options, should_record=should_record)
+
+    def get_teacher(self, version: int, options: TeacherOptions) -> Teacher:
+        manifest, document = _fetch_manifest(self._transport, version)
+        if manifest.version != version:
+            raise VerificationError(f"got version {manifest.version}; expected {version}")
+        self.get_latest_manifest()
+        latest = self._state.record_manifest(manifest, document)
+        if retraction := self._history.find_retraction(latest, version):
+            logger.warning("%s", describe_retraction(version, retraction))
+        codes = self._store.fetch_codes(manifest, options.on_progress)
+        enrolment = self._enrolments.refresh_enrolment()
+        teacher = self._build_teacher(manifest, codes, options, enrolment, prefers_own_set=True)
+        if retraction is None:
+            self._state.record_download(manifest)
+        return replace(teacher, retraction=retraction)
+
+    def wait_for_teacher(
+        self,
+        round_number: int,
+        timeout: float | None,
+        options: TeacherOptions,
+        on_poll: PollCallback,
+    ) -> Teacher:
+        def check_answer(latest: Manifest | None) -> bool:
+            is_usable = self._get_lost_version(latest, 0) is None
+            if latest is None or latest.round < round_number or not is_usable:
+                on_poll(latest)
+            return is_usable
+
+        # Whatever does not depend on the new version is loaded before the wait.
+        with suppress(ProblemError, TransportError), self._transport.override_retry_seconds(0):
+            self._enrolments.preload_sets(options.proxy_set_id)
+        check_receipt = partial(self._history.check_receipt, retry_seconds=0)
+        waiter = ManifestWaiter(
+            self._transport, round_number, check_answer, self._prepare_base, check_receipt
+        )
+        served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
+        with closing(served):
+            manifest = self._state.record_manifest(served.manifest, served.document)
+            patch = served.patch if manifest.signature == served.manifest.signature else None
+            return self._fetch_teacher(manifest, options, patch)
+
+    def _prepare_base(self, served: ServedManifest) -> bool:
+        if has_codes := self._store.prepare_base(served.manifest):
+            self._state.record_manifest(served.manifest, served.document)
+        return has_codes
+
+    def _get_lost_version(
+        self, latest: Manifest | None, retry_seconds: float | None = None
+    ) -> int | None:
+        """See HistoryChecker.get_lost_version."""
+        enrolment = None if latest else self._enrolments.read_stored()
+        if (source := latest or (enrolment.site if enrolment else None)) is None:
+            return None
+        return self._history.get_lost_version(source.cluster_id, latest, retry_seconds)
+
+    def _require_usable_answer(self, latest: Manifest | None) -> None:
+        if version := self._get_lost_version(latest):
+            raise HistoryForkError(
+                f"the cluster has lost version {version}, which this site saw, and has not "
+                "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
+            )
+
+    def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
+        return (
+            self._state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
+        )
+
+    def _fetch_teacher(
+        self,
+        manifest: Manifest,
+        options: TeacherOptions,
+        patch: StartedDownload | None = None,
+        should_record: bool = True,
+    ) -> Teacher:
+        codes = self._store.fetch_codes(manifest, options.on_progress, patch)
+        enrolment = self._enrolments.refresh_enrolment()
+        teacher = self._build_teacher(manifest, codes, options, enrolment)
+        for warning in enrolment.list_warnings(teacher.proxy_set.id):
+            logger.warning("%s", warning)
+        if should_record:
+            self._state.record_download(manifest)
+        return teacher
+
+    def _build_teacher(
+        self,
+        manifest: Manifest,
+        codes: Codes,
+        options: TeacherOptions,
+        enrolment: Enrolment,
+        prefers_own_set: bool = False,
+    ) -> Teacher:
+        """Without a named set, use the one that the site last scored, or the version's own."""
+        is_own_set = prefers_own_set or enrolment.site is None
+        default_id = manifest.proxy_set if is_own_set else enrolment.proxy_set.id
+        proxy_set = self._enrolments.load_set(options.proxy_set_id or default_id)
+        mapping = None
+        if proxy_set.id != manifest.proxy_set:
+            mapping = self._enrolments.load_mapping(manifest.proxy_set, proxy_set)
+        tiers = [codes]
+        # This is the last request, since it replaces the previous download's provisional labels.
+        if options.include_provisional and any(manifest.provisional_coverage):
+            tiers.insert(0, self._store.add_provisional_codes(manifest, codes, options.on_progress))
+        if mapping is not None:
+            tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
+        for tier in tiers:
+            tier.flags.writeable = False
+        teacher = Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)
+        if options.proxy_set_id:
+            return teacher
+        return replace(
+            teacher,
+            array_ambiguity=enrolment.describe_ambiguity(),
+            column_ambiguity=enrolment.describe_column_ambiguity(proxy_set.id, proxy_set.findings),
+        )

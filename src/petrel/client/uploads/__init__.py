@@ -1,0 +1,1 @@
+"""A site's upload, from its predictions to its receipt."""

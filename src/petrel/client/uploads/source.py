@@ -1,0 +1,77 @@
+"""Reading one call's predictions on the proxy set that the caller names, or that their IDs fit."""
+
+import os
+from typing import Any
+
+from petrel.client.array_order import NAMING_REMEDY, Enrolment
+from petrel.client.enrolment import EnrolmentReader
+from petrel.client.errors import PredictionError
+from petrel.client.predictions import Predictions, ReadOptions, load_predictions
+
+
+class PredictionSource:
+    """It reads `content` at most once per set. Its methods raise PredictionError."""
+
+    def __init__(
+        self,
+        content: Any,
+        options: ReadOptions,
+        proxy_set_id: str | None,
+        enrolments: EnrolmentReader,
+    ) -> None:
+        self._content = content
+        self._options = options
+        self._set_id = content.proxy_set.id if isinstance(content, Predictions) else proxy_set_id
+        self._enrolments = enrolments
+        self._loaded: dict[str, Predictions] = {}
+
+    def read_on_set(self, proxy_set_id: str) -> Predictions:
+        if isinstance(self._content, Predictions):
+            return self._content
+        if proxy_set_id not in self._loaded:
+            proxy_set = self._enrolments.load_set(proxy_set_id)
+            self._loaded[proxy_set_id] = load_predictions(self._content, proxy_set, self._options)
+        return self._loaded[proxy_set_id]
+
+    def read_predictions(self, enrolment: Enrolment) -> Predictions:
+        """Refuse an array whose set is neither named nor the only possible one."""
+        if self._set_id is not None:
+            predictions = self.read_on_set(self._set_id)
+        else:
+            predictions = self._read_on_fitting_set(enrolment)
+            if predictions.is_positional and (ambiguity := enrolment.describe_ambiguity()):
+                raise PredictionError(ambiguity)
+        if predictions is not self._content:  # The agent has checked its own, after `predict`.
+            predictions.require_unchanged_image_ids()
+        return predictions
+
+    @property
+    def is_readable(self) -> bool:
+        """Whether the content has been valid on some set."""
+        return bool(self._loaded) or isinstance(self._content, Predictions)
+
+    def _read_on_fitting_set(self, enrolment: Enrolment) -> Predictions:
+        """Use the first set of which a table lacks the fewest rows. Its cells fit each alike."""
+        results: list[Predictions] = []
+        errors: dict[str, str] = {}
+        for set_id in self._enrolments.list_candidate_set_ids(enrolment):
+            try:
+                results.append(self.read_on_set(set_id))
+            except PredictionError as error:
+                errors.setdefault(str(error), set_id)
+            if (results and not results[-1].missing_row_count) or not self._is_repeatable():
+                break
+        if results:
+            return min(results, key=lambda each: each.missing_row_count)
+        if len(errors) == 1:
+            raise PredictionError(*errors)
+        causes = "".join(f"\nOn set {set_id}: {cause}" for cause, set_id in errors.items())
+        raise PredictionError(
+            f"the predictions fit none of these proxy sets; for another, {NAMING_REMEDY}.{causes}"
+        )
+
+    def _is_repeatable(self) -> bool:
+        """A pipe can be read only once."""
+        if not isinstance(self._content, str | os.PathLike):
+            return True
+        return os.path.isfile(os.path.expanduser(self._content))  # noqa: PTH111, PTH113

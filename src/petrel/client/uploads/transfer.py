@@ -1,0 +1,230 @@
+"""The resumable transfer of one body into one round."""
+
+import base64
+import random
+import time
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.download import ProgressCallback
+from petrel.client.network.endpoint import Endpoint, Response
+from petrel.client.network.transport import (
+    QUEUED_RESPONSE_TIMEOUT_SECONDS,
+    UPLOAD_PROBE_FACTOR,
+    Transport,
+)
+from petrel.client.uploads.body import UploadBody
+from petrel.client.uploads.chunk_sender import ChunkSender, ChunkStalledError
+from petrel.protocol import messages
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import Receipt, UploadProgress
+
+MIN_CHUNK_BYTES = 2**16
+INITIAL_CHUNK_BYTES = 2**20
+"""The default request size limit of nginx."""
+MAX_CHUNK_BYTES = 2**24
+FAST_CHUNK_SECONDS = 0.5
+"""A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
+COMMIT_POLL_SECONDS = 0.2
+FAILED_ATTEMPT_CODES = {
+    ErrorCode.BODY_TOO_LARGE,
+    ErrorCode.DIGEST_MISMATCH,
+    ErrorCode.INSUFFICIENT_STORAGE,
+    ErrorCode.INVALID_DTYPE,
+    ErrorCode.INVALID_FORMAT,
+    ErrorCode.INVALID_SHAPE,
+    ErrorCode.INVALID_VALUE,
+    ErrorCode.NOT_DURABLE,
+}
+"""Only these refusals also hold for an earlier copy of the request, which a proxy may have sent."""
+
+
+class UploadRecord(msgspec.Struct, frozen=True):
+    """The durable state of one upload.
+
+    Invariant: before a request that can save the upload is sent, `unresolved_round` names its
+    round. It is reset only when no such request can take effect any more.
+    """
+
+    idempotency_key: str
+    proxy_set: str
+    sha256: str
+    round: int | None = None
+    upload_id: str | None = None
+    unresolved_round: int | None = None
+    receipt: Receipt | None = None
+    scored_set: str | None = None
+    """The set on which the predictions were read. Releases before 0.4.0 did not record it."""
+    salt: str | None = None
+    """The body's salt. Release 0.4.0 stored it only in the site's enrolment."""
+
+    @property
+    def is_reproducible(self) -> bool:
+        """Whether this release can encode the body. Unsalted ones have an earlier encoding."""
+        return self.scored_set is not None and self.salt != ""
+
+
+class UploadTransfer:
+    """Sends `body` in chunks. `save_record` persists each change of `record`."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        body: UploadBody,
+        record: UploadRecord,
+        save_record: Callable[[UploadRecord], None],
+        on_progress: ProgressCallback,
+    ) -> None:
+        self.record = record
+        self._transport = transport
+        self._send_once = partial(transport.send_once, probe_factor=UPLOAD_PROBE_FACTOR)
+        self._body = body
+        self._save_record = save_record
+        self._on_progress = on_progress
+        self._offset = 0
+        self._deferral_count = 0
+        self._may_have_recovered_prefix = False
+        self._max_chunk_size = MAX_CHUNK_BYTES
+
+    def update_record(self, **changes: object) -> None:
+        record = msgspec.structs.replace(self.record, **changes)
+        if record != self.record:
+            self._save_record(record)
+            self.record = record
+
+    def send_body(self, round_number: int) -> bytes:
+        """Return the unverified receipt document."""
+        if self.record.round != round_number:
+            self.update_record(round=round_number, upload_id=None)
+        self._offset = 0
+        return self._transport.call_with_retries(
+            self._send_remainder, get_progress=lambda: self._offset + self._deferral_count
+        )
+
+    def _send_remainder(self, endpoint: Endpoint) -> bytes:
+        response = self._query_progress(endpoint)
+        chunk_size = INITIAL_CHUNK_BYTES
+        if response is None:
+            self._may_have_recovered_prefix = self.record.upload_id is not None
+            if self._may_have_recovered_prefix:
+                # After the body's header, the node skips what the previous upload has stored.
+                chunk_size = MIN_CHUNK_BYTES
+            response = self._create_upload(endpoint)
+            if response.status == 200:
+                return response.body
+        progress = response.decode(UploadProgress)
+        while True:
+            self.update_record(upload_id=progress.upload_id)
+            self._offset = progress.offset
+            self._on_progress(progress.offset, self._body.size)
+            chunk_size = min(chunk_size, self._max_chunk_size)
+            if progress.offset == self._body.size:
+                time.sleep(COMMIT_POLL_SECONDS)
+            started_at = time.monotonic()
+            if (response := self._send_chunk(endpoint, chunk_size)) is None:
+                continue
+            if response.status != 202:
+                self._on_progress(self._body.size, self._body.size)
+                return response.body
+            previous, progress = progress, response.decode(UploadProgress)
+            wait_seconds = progress.wait_seconds - previous.wait_seconds
+            is_fast = time.monotonic() - started_at - wait_seconds < FAST_CHUNK_SECONDS
+            chunk_size = max(INITIAL_CHUNK_BYTES, 4 * chunk_size if is_fast else chunk_size)
+
+    def _get_upload_path(self) -> str:
+        return f"/v1/rounds/{self.record.round}/uploads/{self.record.upload_id}"
+
+    def _query_progress(self, endpoint: Endpoint) -> Response | None:
+        """Return None if there is no attempt to continue."""
+        if self.record.upload_id is None:
+            return None
+        try:
+            return self._send_once(endpoint, "GET", self._get_upload_path())
+        except ProblemError as error:
+            if error.code is ErrorCode.UPLOAD_NOT_FOUND or error.status == 503:
+                return None
+            raise
+
+    def _create_upload(self, endpoint: Endpoint) -> Response:
+        digest = base64.b64encode(bytes.fromhex(self.record.sha256)).decode()
+        headers = {
+            messages.IDEMPOTENCY_KEY_HEADER: self.record.idempotency_key,
+            messages.PROXY_SET_HEADER: self.record.proxy_set,
+            messages.SCORED_SET_HEADER: self.record.scored_set or self.record.proxy_set,
+            messages.UPLOAD_LENGTH_HEADER: str(self._body.size),
+            messages.QUEUE_HEADER: "retry",
+            "Content-Type": self._body.media_type,
+            "Repr-Digest": f"sha-256=:{digest}:",
+        }
+        if self.record.upload_id is not None:
+            headers[messages.PREVIOUS_UPLOAD_HEADER] = self.record.upload_id
+        path = f"/v1/rounds/{self.record.round}/uploads"
+        timeout_at = time.monotonic() + QUEUED_RESPONSE_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self._send_once(endpoint, "POST", path, headers=headers, may_duplicate=True)
+            except ProblemError as error:
+                # The site has a position in this node's queue, so this is no failure of the node.
+                if error.code is not ErrorCode.UPLOAD_QUEUED or time.monotonic() > timeout_at:
+                    raise
+                self._deferral_count += 1
+                time.sleep(error.retry_after_seconds * random.uniform(1, 1.25))
+
+    def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response | None:
+        """Return None if a proxy refused the chunk, and a smaller one may pass."""
+        chunk = range(self._body.size)[self._offset : self._offset + chunk_size]
+        fallback = next(
+            (other for other in self._transport.endpoints if other is not endpoint), None
+        )
+        sender = ChunkSender(endpoint, fallback, self._get_upload_path(), self._body, chunk)
+        headers = {
+            messages.UPLOAD_OFFSET_HEADER: str(self._offset),
+            "Content-Type": "application/octet-stream",
+            "Content-Length": str(len(chunk)),
+        }
+        unresolved_round = self.record.unresolved_round
+        if self._offset + len(chunk) == self._body.size:
+            self.update_record(unresolved_round=self.record.round)
+        try:
+            return self._send_once(
+                endpoint,
+                "PATCH",
+                self._get_upload_path(),
+                headers=headers,
+                body=sender.iterate_blocks(),
+                check_progress=sender.check_progress,
+            )
+        except ProblemError as error:
+            if error.code in FAILED_ATTEMPT_CODES:
+                self.update_record(unresolved_round=unresolved_round)
+            if error.code is ErrorCode.DIGEST_MISMATCH and self._may_have_recovered_prefix:
+                # The previous upload may have stored damaged bytes.
+                self.update_record(upload_id=None)
+                raise TransportError(f"{endpoint.url}: {error}") from error
+            if error.code in (
+                ErrorCode.OFFSET_MISMATCH,
+                ErrorCode.UPLOAD_NOT_FOUND,
+                ErrorCode.TRUNCATED_BODY,
+            ):
+                raise TransportError(f"{endpoint.url}: {error}") from error
+            raise
+        except TransportError as error:
+            # A buffering proxy on a slow link shows no progress until it has the whole chunk.
+            if error.status == 413 or isinstance(error, ChunkStalledError):
+                self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
+            if error.status == 413:
+                self.update_record(unresolved_round=unresolved_round)
+                if len(chunk) <= MIN_CHUNK_BYTES:
+                    raise TransportError(
+                        f"{error}; the proxy must accept request bodies of at least "
+                        f"{MIN_CHUNK_BYTES // 1024} KiB, and refused {len(chunk)} bytes",
+                        is_permanent=True,
+                    ) from error
+                endpoint.close_connections()
+                return None
+            raise
+        finally:
+            sender.stop_sending()

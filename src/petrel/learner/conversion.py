@@ -1,0 +1,79 @@
+"""Converting a model, once, to a standardized ONNX file in the cache directory."""
+
+import hashlib
+import logging
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import onnx
+
+from petrel.files.directories import create_directory
+from petrel.files.locks import lock_file
+from petrel.learner import ModelError
+from petrel.learner.graphs import standardize_model
+from petrel.learner.inference import MODEL_FILE_NAME, ImageModel
+from petrel.learner.pixels import DECODING_VERSION
+from petrel.learner.sources import Activation, ModelSource, read_onnx_model
+
+logger = logging.getLogger(__name__)
+
+
+def compute_model_digest(source: ModelSource, activation: Activation | None = None) -> str:
+    """Return the digest of all that determines the output for an image's bytes."""
+    parts = source.weights_sha256, source.preprocessing, activation, DECODING_VERSION
+    return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()
+
+
+def load_model(
+    source: ModelSource, cache_directory: Path, activation: Activation | None = None
+) -> ImageModel:
+    """Return a classifier, or a backbone if `activation` is None. Raises ModelError.
+
+    The model's file is in a subdirectory of `cache_directory` that is named by its digest.
+    """
+    directory = cache_directory / compute_model_digest(source, activation)
+    path, checksum_path = directory / MODEL_FILE_NAME, directory / "model.sha256"
+    try:
+        create_directory(directory)
+        with lock_file(directory / "conversion.lock"):
+            if not _is_intact(path, checksum_path):
+                logger.info("Converting the model %s into %s.", source.name, directory)
+                content = _convert_model(source, activation, directory / "export")
+                path.write_bytes(content)
+                checksum_path.write_bytes(hashlib.sha256(content).digest())
+        return ImageModel(path)
+    except (ModelError, OSError) as error:
+        raise ModelError(f"cannot use the model {source.name}: {error}") from error
+
+
+def _is_intact(path: Path, checksum_path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").digest() == checksum_path.read_bytes()
+    except FileNotFoundError:
+        return False
+
+
+def _convert_model(source: ModelSource, activation: Activation | None, export_path: Path) -> bytes:
+    if source.is_onnx:
+        model = read_onnx_model(source.weights_path)
+    else:
+        model = _export_model(source, "logits" if activation else "last_hidden_state", export_path)
+    standardize_model(model, source.preprocessing, activation)
+    return bytes(model.SerializeToString())
+
+
+def _export_model(source: ModelSource, output_name: str, path: Path) -> onnx.ModelProto:
+    size = source.preprocessing.get_input_size()
+    arguments = map(str, [source.weights_path.parent, output_name, *size, path])
+    command = [sys.executable, "-P", "-m", "petrel.learner.torch_export", *arguments]
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+        if result.returncode:
+            cause = result.stdout.strip() or result.stderr.strip().rpartition("\n")[2]
+            raise ModelError(f"its export to ONNX exited with {result.returncode}: {cause}")
+        return read_onnx_model(path)
+    finally:
+        path.unlink(missing_ok=True)

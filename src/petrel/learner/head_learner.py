@@ -1,0 +1,161 @@
+"""The `Learner` of `petrel agent --model`."""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import compress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from petrel.client.agent.learner import Evaluation
+from petrel.client.images.directory import ProxyImages
+from petrel.client.images.files import ImageFile
+from petrel.client.proxy_set import ProxySet
+from petrel.client.teachers.teacher import Teacher
+from petrel.learner.cache import OutputCache
+from petrel.learner.conversion import compute_model_digest, load_model
+from petrel.learner.heads import Heads, load_heads, save_heads
+from petrel.learner.labels import LabelTable
+from petrel.learner.outputs import load_all_outputs
+from petrel.learner.proxy_features import ProxyFeatures
+from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teacher_head
+from petrel.learner.sources import ModelSource
+from petrel.learner.validation import compute_resampled_aurocs, select_validation_rows
+from petrel.tables.columns import format_names
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class PrivateImages:
+    values: Matrix
+    labels: Matrix
+    patient_ids: list[str]
+
+
+@dataclass(frozen=True)
+class TrainingData:
+    findings: list[str]
+    proxy: ProxyFeatures
+    trainer: HeadTrainer
+    validation: PrivateImages
+
+
+class HeadLearner:
+    """It reads the images on first use, and again whenever the proxy set or its images change."""
+
+    def __init__(
+        self,
+        source: ModelSource,
+        cache_directory: Path,
+        proxy_images: ProxyImages,
+        read_labels: Callable[[list[str]], LabelTable],
+        get_proxy_set: Callable[[], ProxySet],
+        min_class_count: int = 1,
+    ) -> None:
+        """`read_labels` receives the findings. Raises ModelError."""
+        self.cache = OutputCache(load_model(source, cache_directory))
+        self._source = source
+        self._proxy_images = proxy_images
+        self._read_labels = read_labels
+        self._get_proxy_set = get_proxy_set
+        self._min_class_count = min_class_count
+        self._data: TrainingData | None = None
+        self._heads: Heads | None = None
+
+    def predict(self, proxy_set: ProxySet) -> Matrix:
+        data = self._update_data(proxy_set)
+        head = data.trainer.fit_upload_head(self._get_teacher_head(data))
+        return data.proxy.compute_probabilities(head)
+
+    def distill(self, teacher: Teacher) -> None:
+        """A finding that `teacher` withholds keeps its fit of the last teacher that had it."""
+        data = self._update_data(teacher.proxy_set)
+        head = fit_teacher_head(data.proxy.features, teacher.codes)
+        self._heads = _fit_heads(data, np.where(np.isnan(head), self._get_teacher_head(data), head))
+
+    def evaluate(self) -> Evaluation:
+        data = self._get_data()
+        head, images = (
+            self._get_heads().select_findings(data.findings).deployed_head,
+            data.validation,
+        )
+        scores = images.values @ head[:-1].astype(np.float32)
+        aurocs = compute_resampled_aurocs(scores, images.labels, images.patient_ids).tolist()
+        return Evaluation(aurocs[0], aurocs[1:])
+
+    def save(self, directory: Path) -> None:
+        digest = compute_model_digest(self._source)
+        save_heads(self._get_heads(), directory, self.cache.model.path, digest)
+
+    def load(self, directory: Path) -> None:
+        self._heads = load_heads(directory, compute_model_digest(self._source))
+
+    def describe_model(self) -> dict[str, Any]:
+        return {
+            "backbone": {"name": self._source.name, "sha256": self._source.weights_sha256},
+            "preprocessing": msgspec.to_builtins(self._source.preprocessing),
+            "input_size": self.cache.model.input_size,
+        }
+
+    def _get_heads(self) -> Heads:
+        if self._heads is None:
+            data = self._get_data()
+            self._heads = _fit_heads(data, self._get_teacher_head(data))
+        return self._heads
+
+    def _get_teacher_head(self, data: TrainingData) -> Matrix:
+        if self._heads is None:
+            return np.full((data.proxy.features.shape[1], len(data.findings)), np.nan)
+        head = self._heads.select_findings(data.findings).teacher_head
+        return data.proxy.projection.reduce_head(head)
+
+    def _get_data(self) -> TrainingData:
+        return self._data or self._update_data(self._get_proxy_set())
+
+    def _update_data(self, proxy_set: ProxySet) -> TrainingData:
+        if self._data is None or not self._data.proxy.is_current(proxy_set):
+            self._data = None  # Only one copy of the features is in memory.
+            self._data = self._load_data(proxy_set)
+        return self._data
+
+    def _load_data(self, proxy_set: ProxySet) -> TrainingData:
+        table = self._read_labels(proxy_set.findings)
+        if table.unmapped_column_problem:
+            logger.warning("In the labels, %s.", table.unmapped_column_problem)
+        is_validation = select_validation_rows(table.patient_ids)
+        validation = self._load_private_images(table, is_validation, np.asarray)
+        proxy = ProxyFeatures(proxy_set, self._proxy_images, self.cache)
+        project_embeddings = proxy.projection.project_embeddings
+        training = self._load_private_images(table, ~is_validation, project_embeddings)
+        trainer = HeadTrainer(
+            training.values, training.labels, proxy.sample_features, self._min_class_count
+        )
+        if table.paths:
+            counts = len(training.labels), len(validation.labels), len(set(validation.patient_ids))
+            logger.info("Training on %d images, and validating on %d of %d patients.", *counts)
+            if findings := list(compress(proxy_set.findings, ~trainer.has_enough_labels)):
+                logger.warning(
+                    "Abstaining on %s: a vote needs %d training labels, with %d of each class.",
+                    *(format_names(findings), MIN_LABEL_COUNT, self._min_class_count),
+                )
+        return TrainingData(proxy_set.findings, proxy, trainer, validation)
+
+    def _load_private_images(
+        self, table: LabelTable, is_selected: Matrix, convert_block: Callable[[Matrix], Matrix]
+    ) -> PrivateImages:
+        rows = np.flatnonzero(is_selected)
+        files = (ImageFile(table.paths[row], table.paths[row]) for row in rows)
+        outputs = load_all_outputs(self.cache, files, len(rows), convert_block)
+        outputs.log_errors("Ignoring the labels of")
+        rows = rows[outputs.is_readable]
+        patient_ids = [table.patient_ids[row] for row in rows]
+        return PrivateImages(outputs.values[outputs.is_readable], table.labels[rows], patient_ids)
+
+
+def _fit_heads(data: TrainingData, teacher_head: Matrix) -> Heads:
+    heads = teacher_head, data.trainer.fit_deployed_head(teacher_head)
+    return Heads(data.findings, *map(data.proxy.projection.expand_head, heads))

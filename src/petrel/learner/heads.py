@@ -1,0 +1,52 @@
+"""The built-in learner's checkpoint: its heads, and their export with the backbone."""
+
+import shutil
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from petrel.learner import ModelError
+from petrel.learner.graphs import serialize_head
+from petrel.learner.inference import MODEL_FILE_NAME
+from petrel.learner.recipe import Matrix
+
+HEADS_FILE_NAME = "heads.npz"
+
+
+@dataclass(frozen=True)
+class Heads:
+    """They apply to embeddings and name their findings, so they outlast a change of proxy set."""
+
+    findings: list[str]
+    teacher_head: Matrix
+    deployed_head: Matrix
+
+    def select_findings(self, findings: Sequence[str]) -> "Heads":
+        """An added finding gets columns of NaN."""
+        columns = [self.findings.index(f) if f in self.findings else -1 for f in findings]
+        teacher_head, deployed_head = (
+            np.where(np.less(columns, 0), np.nan, head[:, columns])
+            for head in (self.teacher_head, self.deployed_head)
+        )
+        return Heads(list(findings), teacher_head, deployed_head)
+
+
+def save_heads(heads: Heads, directory: Path, backbone_path: Path, backbone_digest: str) -> None:
+    np.savez(directory / HEADS_FILE_NAME, backbone_digest=backbone_digest, **vars(heads))
+    prefix, suffix = serialize_head(heads.deployed_head, heads.findings)
+    with backbone_path.open("rb") as backbone, (directory / MODEL_FILE_NAME).open("wb") as file:
+        file.write(prefix)
+        shutil.copyfileobj(backbone, file)
+        file.write(suffix)
+
+
+def load_heads(directory: Path, backbone_digest: str) -> Heads:
+    with np.load(directory / HEADS_FILE_NAME) as arrays:
+        if arrays["backbone_digest"] != backbone_digest:
+            raise ModelError(
+                f"{directory} was trained with another backbone or preprocessing; pass its "
+                "--model, or start again with another --agent-directory"
+            )
+        return Heads(arrays["findings"].tolist(), arrays["teacher_head"], arrays["deployed_head"])

@@ -1,0 +1,1 @@
+"""Who may do what: sites, operators, tokens, keys and the audit log."""

@@ -1,0 +1,1 @@
+"""The cluster's creation, its nodes and the migration of its records."""

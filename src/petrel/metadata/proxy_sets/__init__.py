@@ -1,0 +1,1 @@
+"""Proxy sets and their reference labels."""

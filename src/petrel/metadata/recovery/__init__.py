@@ -1,0 +1,1 @@
+"""Backups, restores and forks: continuing after a history is lost."""

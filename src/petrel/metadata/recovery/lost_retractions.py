@@ -1,0 +1,117 @@
+"""Retractions that a lost history made, and that an operator has yet to repeat or to decline.
+
+One that a current key signed pauses the rounds. One that a retired key signed may be forged, so it
+pauses nothing, and declining it has no effect on the first kind.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import datetime
+
+import msgspec
+from msgspec.structs import asdict
+
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata import records
+from petrel.metadata.access.audit_log import record_action
+from petrel.metadata.records import DECLINED_RETRACTIONS, LOST_RETRACTIONS, LostRetraction
+from petrel.metadata.recovery.high_water_marks import find_lost_history
+from petrel.metadata.teachers.publication import get_latest_teacher
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
+from petrel.protocol.operator.rounds import Pause
+from petrel.protocol.recovery.forks import Fork, LostHistory
+
+
+def record_lost_retraction(
+    transaction: Transaction,
+    evidence: Fork,
+    lost: LostHistory,
+    archived_retractions: Sequence[Retraction],
+) -> None:
+    """Record what the manifest of `evidence`, a version of `lost`, retracts. Idempotent.
+
+    `archived_retractions` includes the cluster's own that the latest manifest no longer lists.
+    """
+    snapshot = transaction.snapshot
+    if evidence.manifest is None or (latest := get_latest_teacher(snapshot)) is None:
+        return
+    own = latest.manifest.retractions
+    declined = [
+        each
+        for each in snapshot.get_all(DECLINED_RETRACTIONS).values()
+        if each.is_confirmed or not evidence.is_confirmed
+    ]
+    missing = [
+        LostRetraction(first, last, evidence.reporter, evidence.is_confirmed)
+        for first, last in _iterate_kept_ranges(snapshot, evidence.manifest, own, lost)
+        if not _is_range_covered(first, last, [*archived_retractions, *own, *declined])
+    ]
+    if not missing:
+        return
+    name = "confirmed" if evidence.is_confirmed else "unconfirmed"
+    if recorded := transaction.get(LOST_RETRACTIONS, name):
+        missing.insert(0, recorded)
+    earliest = min(missing, key=lambda each: each.first_version)
+    last_version = max(each.last_version for each in missing)
+    merged = msgspec.structs.replace(earliest, last_version=last_version)
+    if merged == recorded:
+        return
+    transaction.require_unchanged(records.LATEST_VERSION)
+    transaction.require_no_puts(DECLINED_RETRACTIONS)
+    transaction.put(LOST_RETRACTIONS, name, merged)
+    pause = transaction.get(records.PAUSE)
+    if evidence.is_confirmed and not (pause and pause.needs_confirmation):
+        cause = merged.format_cause()
+        pause = Pause(evidence.reporter, evidence.detected_at, cause, needs_confirmation=True)
+        transaction.put(records.PAUSE, "", pause)
+    record_action(
+        transaction, evidence.detected_at, evidence.reporter, "retraction.report", **asdict(merged)
+    )
+
+
+def would_repeat_lost_retraction(snapshot: Snapshot, first_version: int) -> bool:
+    """Whether a retraction from `first_version` to the latest version covers a lost one."""
+    retractions = snapshot.get_all(LOST_RETRACTIONS).values()
+    return any(first_version <= each.first_version for each in retractions)
+
+
+def delete_repeated_retractions(transaction: Transaction, repetition: Retraction) -> None:
+    for name, each in transaction.get_all(LOST_RETRACTIONS).items():
+        if _is_range_covered(each.first_version, each.last_version, [repetition]):
+            transaction.delete(LOST_RETRACTIONS, name)
+
+
+def decline_lost_retractions(transaction: Transaction, actor: str, now: datetime) -> None:
+    for name, each in transaction.get_all(LOST_RETRACTIONS).items():
+        transaction.delete(LOST_RETRACTIONS, name)
+        declined_name = f"{name}-{each.first_version}-{each.last_version}"
+        transaction.put(DECLINED_RETRACTIONS, declined_name, each)
+        record_action(transaction, now, actor, "retraction.decline", **asdict(each))
+
+
+def _iterate_kept_ranges(
+    snapshot: Snapshot, seen: Manifest, own: list[Retraction], lost: LostHistory
+) -> Iterator[tuple[int, int]]:
+    """Yield the first and the last kept version of each retraction of `seen`.
+
+    `own` is the cluster's list. If that is full, it lacks the oldest retractions of both histories.
+    """
+    for retraction in seen.retractions:
+        if (
+            len(own) >= MAX_LISTED_RETRACTION_COUNT
+            and retraction.last_version < own[0].last_version
+            and not find_lost_history(snapshot, retraction.last_version + 1)
+        ):
+            continue
+        last_version = min(retraction.last_version, lost.first_version - 1)
+        while earlier := find_lost_history(snapshot, last_version):
+            last_version = earlier.first_version - 1
+        if 1 <= retraction.first_version <= last_version:
+            yield retraction.first_version, last_version
+
+
+def _is_range_covered(
+    first_version: int, last_version: int, ranges: Iterable[Retraction | LostRetraction]
+) -> bool:
+    return any(
+        each.first_version <= first_version and last_version <= each.last_version for each in ranges
+    )

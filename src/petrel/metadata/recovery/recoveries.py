@@ -1,0 +1,140 @@
+"""Beginning a new history, which a restore and the acknowledgement of a fork both do."""
+
+from collections.abc import Sequence
+from datetime import datetime
+
+from msgspec.structs import asdict, replace
+
+from petrel.etcd.transaction import Transaction
+from petrel.metadata import records
+from petrel.metadata.access.audit_log import record_action
+from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.proxy_sets.updates import keep_updates_pending
+from petrel.metadata.records import Round
+from petrel.metadata.recovery import lost_changes
+from petrel.metadata.recovery.high_water_marks import is_key_in_use
+from petrel.metadata.recovery.lost_retractions import record_lost_retraction
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_settings, list_rounds
+from petrel.metadata.rounds.transitions import create_round, mark_round_abandoned
+from petrel.metadata.teachers.publication import get_latest_version
+from petrel.placement.membership import Membership
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.messages import Retraction
+from petrel.protocol.operator.access import KeyGeneration
+from petrel.protocol.operator.rounds import Pause
+from petrel.protocol.recovery.forks import ForkReport, LostHistory
+
+HISTORY_ID_BYTES = 16
+
+
+def begin_recovery(
+    transaction: Transaction,
+    lost: LostHistory,
+    history_id: str,
+    abandoned_rounds: list[Round],
+    pause: Pause | None,
+    rule: RoundRule,
+    now: datetime,
+    membership: Membership | None = None,
+) -> None:
+    """Give up the numbers of `lost` for ever, and continue under the random `history_id`."""
+    transaction.put(records.LOST_HISTORIES, lost.record_name, lost)
+    earlier_ids = transaction.get(records.HISTORY_IDS) or []
+    transaction.put(records.HISTORY_IDS, "", [*earlier_ids, history_id])
+    transaction.delete(records.FORK, "")
+    is_paused = (pause or transaction.get(records.PAUSE)) is not None
+    replace_rounds(
+        transaction, abandoned_rounds, lost.last_round + 1, is_paused, rule, now, membership
+    )
+    if pause is not None:
+        transaction.put(records.PAUSE, "", pause)
+
+
+def replace_rounds(
+    transaction: Transaction,
+    rounds: list[Round],
+    next_number: int,
+    is_paused: bool,
+    rule: RoundRule,
+    now: datetime,
+    membership: Membership | None = None,
+) -> None:
+    """Abandon the unfinished of `rounds`. If they include the newest, open round `next_number`."""
+    snapshot = transaction.snapshot
+    for round_ in rounds:
+        if not round_.is_finished:
+            mark_round_abandoned(transaction, round_, now)
+    if (newest := get_newest_round(snapshot)) in rounds:
+        transaction.require_unchanged(records.SETTINGS)
+        transaction.require_unchanged(records.MEMBERSHIP)
+        settings, membership = get_settings(snapshot), membership or get_membership(snapshot)
+        opened = create_round(transaction, next_number, settings, membership, rule, now)
+        if is_paused:
+            keep_updates_pending(transaction, newest, opened)
+
+
+def has_receipts(transaction: Transaction, round_: Round) -> bool:
+    return bool(transaction.get_all(records.UPLOADS.select_round(round_.number)))
+
+
+def acknowledge_fork(
+    transaction: Transaction,
+    report: ForkReport,
+    history_id: str,
+    generation: KeyGeneration | None,
+    rule: RoundRule,
+    archived_retractions: Sequence[Retraction],
+    actor: str,
+    now: datetime,
+) -> None:
+    """Resume publication past the lost history's numbers. Idempotent. Raises CONFLICT.
+
+    `generation` replaces the keys from the first new round on. A fork with a lost key needs one.
+    """
+    fork, lost, snapshot = report.fork, report.lost_history, transaction.snapshot
+    recorded = transaction.get(records.FORK) or transaction.get(records.UNCONFIRMED_FORK)
+    if transaction.get(records.LOST_HISTORIES, lost.record_name) is not None:
+        return
+    if recorded != fork:
+        raise ConflictError("the evidence of the fork has changed; review it again")
+    transaction.delete(records.UNCONFIRMED_FORK, "")
+    if fork.lost_key:
+        _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
+    transaction.require_no_puts(records.ROUNDS)
+    unfinished = [round_ for round_ in list_rounds(snapshot) if not round_.is_finished]
+    # Receipts must count, so their round keeps its number, unless its keys may have leaked.
+    kept = [each for each in unfinished if has_receipts(transaction, each) and not fork.lost_key]
+    abandoned = [each for each in unfinished if each not in kept]
+    # A retraction can be repeated only after the acknowledgement.
+    record_lost_retraction(
+        transaction, replace(fork, is_confirmed=True, detected_at=now), lost, archived_retractions
+    )
+    cause = lost_changes.describe_lost_proxy_set(snapshot, fork.manifest)
+    if transaction.get(records.PAUSE) and (newest := get_newest_round(snapshot)) in abandoned:
+        cause = cause or lost_changes.describe_withdrawn_images(snapshot, newest)
+    cause = cause or lost_changes.describe_outdated_round(snapshot, kept)
+    pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
+    begin_recovery(transaction, lost, history_id, abandoned, pause, rule, now)
+    details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
+    if fork.lost_key and generation:
+        details["public_key"] = generation.signing_key.public_key
+    record_action(transaction, now, actor, "fork.acknowledge", history_id=history_id, **details)
+
+
+def _replace_lost_key(
+    transaction: Transaction, lost_key: str, generation: KeyGeneration | None, first_round: int
+) -> None:
+    generations = transaction.get(records.KEYS) or []
+    if (
+        generation is None
+        or generation.signing_key.first_round != first_round
+        or generation.signing_key.task != transaction.snapshot.task
+        or is_key_in_use(transaction.snapshot, generation.signing_key.public_key)
+    ):
+        raise ConflictError(
+            f"the lost history rotated the keys; expected a new generation from round "
+            f"{first_round}. Run `petrel teacher acknowledge-fork` with the cluster directory"
+        )
+    transaction.put(records.KEYS, "", [*generations, generation])
+    # Running nodes still compare that key with etcd, also if `generation` succeeds it.
+    transaction.put(records.STAGED_KEYS, lost_key, True)

@@ -1,0 +1,1 @@
+"""Rounds and their uploads, from the opening to the close."""

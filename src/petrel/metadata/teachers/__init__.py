@@ -1,0 +1,1 @@
+"""Teacher versions: publication, histories, retraction and retention."""

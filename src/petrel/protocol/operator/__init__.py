@@ -1,0 +1,1 @@
+"""The operator API. No document carries a prediction or a per-site statistic."""

@@ -1,0 +1,1 @@
+"""The documents and files from which a cluster recovers a lost history."""

@@ -1,0 +1,1 @@
+"""The methods of the peer API. Site data and per-site statistics cross it only as ciphertext."""

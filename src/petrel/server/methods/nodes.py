@@ -1,0 +1,32 @@
+"""The peer methods on a node's own state."""
+
+from datetime import datetime
+
+from msgspec import Struct
+
+from petrel.protocol.operator.status import NodeReport
+from petrel.rpc.methods import Empty, Method
+
+
+class ScheduleReport(Struct, frozen=True):
+    """`unix_time` is the node's wall clock. The durations are monotonic, and end at that time."""
+
+    unix_time: float
+    serving_seconds: float | None
+    """Since the node's last outage, which lasted `outage_seconds`; None during one."""
+    outage_seconds: float
+    upload_delay_seconds: float
+    oldest_body_seconds: float | None
+
+
+GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
+REPORT_STALL = Method(91, Empty, Empty, 2)
+"""etcd has not answered the sender."""
+HAS_KEY_GENERATION = Method(61, str, bool, 5)
+"""By fingerprint."""
+DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
+DECLARE_LOST = Method(31, list[int], str, 10)
+"""Sent by an operator's command. Replies with the state of the etcd member."""
+GET_INSTALLED_RELEASE = Method(32, datetime, str, 60)
+"""Takes the time of the operator's command."""
+RESTART_NODE = Method(33, Empty, Empty, 5)

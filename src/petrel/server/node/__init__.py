@@ -1,0 +1,1 @@
+"""One node's process, which connects its services to peers, ports and background loops."""

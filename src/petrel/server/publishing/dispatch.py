@@ -1,0 +1,54 @@
+"""Spreading a closed round's findings or shards over the nodes that have their votes."""
+
+from collections.abc import Callable, Collection, Coroutine
+from typing import Any, TypeVar
+
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server.methods.publishing import LIST_CACHED_SHARDS
+from petrel.server.publishing.job_scheduler import dispatch_jobs
+from petrel.server.publishing.workspace import RoundWorkspace
+
+Result = TypeVar("Result")
+Job = Callable[[int, int], Coroutine[Any, Any, Result]]
+"""Takes a node index, and the index of a finding or a shard."""
+
+MIN_CORES_PER_HEDGED_FINDING = 3
+"""With fewer, a repeated finding would take a core from other work."""
+
+
+async def dispatch_findings(
+    nodes: list[int],
+    workspace: RoundWorkspace,
+    findings: Collection[int],
+    jobs_per_node: int,
+    run_job: Job[Result],
+) -> dict[int, Result]:
+    """If cores are spare, an idle standby repeats a running finding at once. Raises ApiError."""
+    placement, core_count = workspace.finding_placement, len(nodes) * workspace.budget.core_count
+    is_hedged = workspace.is_urgent and core_count >= MIN_CORES_PER_HEDGED_FINDING * len(findings)
+
+    def has_inputs(node_index: int, index: int) -> bool:
+        return is_hedged and placement.is_owner_or_standby(node_index, index)
+
+    return await dispatch_jobs(findings, nodes, placement, jobs_per_node, run_job, has_inputs)
+
+
+async def dispatch_shards(
+    peers: Peers,
+    nodes: list[int],
+    workspace: RoundWorkspace,
+    shards: Collection[int],
+    run_job: Job[Result],
+) -> dict[int, Result]:
+    """While sites wait, a node that has cached a shard relieves its owner. Raises ApiError."""
+    number, asked_nodes = workspace.closed.round.number, nodes if workspace.is_urgent else []
+    cached = FanOut({i: peers.call(i, LIST_CACHED_SHARDS, number) for i in asked_nodes})
+    return await dispatch_jobs(
+        shards,
+        nodes,
+        workspace.plan.placement,
+        workspace.concurrent_shard_count,
+        run_job,
+        has_inputs=lambda node, index: index in cached.results.get(node, ()),
+    )

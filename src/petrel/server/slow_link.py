@@ -1,0 +1,78 @@
+"""Whether this node's link is slow. It then serves no site, but still votes in etcd."""
+
+import time
+from contextlib import suppress
+
+import psutil
+import structlog
+
+from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor import MemberSupervisor
+from petrel.rpc.methods import NodeStatus
+from petrel.rpc.peers import Peers
+from petrel.rpc.slow_links import MIN_SLOW_QUALITY, SlowLinkDetector
+
+SLOW_LINK_REASON = (
+    "The node has a slow, distant or flapping link, so the other nodes do its work. It returns "
+    "once the link has recovered, or they need it."
+)
+TRAFFIC_INTERVAL_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+class SlowLinkMonitor:
+    def __init__(self, peers: Peers, supervisor: MemberSupervisor) -> None:
+        self._peers = peers
+        self._supervisor = supervisor
+        self._detector = SlowLinkDetector()
+        self._traffic_sample: tuple[float, int, int] | None = None
+        self._bytes_per_second = 0.0
+
+    @property
+    def is_slow(self) -> bool:
+        return self._detector.is_slow
+
+    def update_state(self, has_caught_up: bool) -> None:
+        """A node that is catching up congests its own link, and has no work to give up."""
+        link, was_slow, now = self._peers.get_link_quality(), self.is_slow, time.monotonic()
+        if link.queue_seconds > MIN_SLOW_QUALITY.queue_seconds or (
+            link.round_trip_seconds > MIN_SLOW_QUALITY.round_trip_seconds
+        ):
+            self._measure_traffic(now)
+        else:
+            self._traffic_sample, self._bytes_per_second = None, 0
+        substitutes = self._list_substitutes() if has_caught_up else []
+        self._detector.update_state(
+            link,
+            self._bytes_per_second,
+            [status.link for status in substitutes],
+            self._peers.quorum_size,
+            len(self._peers.statuses) >= self._peers.quorum_size,
+            now,
+        )
+        if self.is_slow and not was_slow:
+            logger.warning("slow link", **link._asdict())
+
+    async def transfer_leadership(self) -> None:
+        """No effect unless the link is slow and this node's etcd member leads."""
+        if self.is_slow and (substitutes := self._list_substitutes()):
+            best = min(substitutes, key=lambda status: (status.has_slow_disk, status.link))
+            with suppress(EtcdError):
+                await self._supervisor.transfer_leadership(best.node_index)
+
+    def _list_substitutes(self) -> list[NodeStatus]:
+        peers = self._peers
+        voters = peers.registry.node_list.voters - {peers.node_index}
+        statuses = (peers.statuses[i] for i in peers.list_writable_nodes() if i in voters)
+        return [status for status in statuses if status.is_ready and not status.has_storage_fault]
+
+    def _measure_traffic(self, now: float) -> None:
+        """Take the busier direction, over all interfaces of the network namespace."""
+        previous = self._traffic_sample
+        is_due = previous is None or now - previous[0] >= TRAFFIC_INTERVAL_SECONDS
+        if is_due and (counters := psutil.net_io_counters()):
+            self._traffic_sample = now, counters.bytes_sent, counters.bytes_recv
+            if previous is not None:
+                size = max(counters.bytes_sent - previous[1], counters.bytes_recv - previous[2])
+                self._bytes_per_second = size / (now - previous[0])

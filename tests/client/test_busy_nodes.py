@@ -1,0 +1,53 @@
+"""An upload stays at a node that is only busy, and leaves one that is lost."""
+
+import socket
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.endpoint import Endpoint, create_tls_context
+from petrel.client.uploads import chunk_sender
+from petrel.client.uploads.chunk_sender import ChunkSender
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import UploadProgress
+
+PROGRESS = UploadProgress("id", 0, 1)
+
+
+@pytest.mark.parametrize(
+    ("is_listening", "is_missing", "message"),
+    [(True, False, None), (True, True, "cannot find"), (False, False, "accepts no connection")],
+)
+def test_late_probe_fails_only_for_a_lost_node(monkeypatch, is_listening, is_missing, message):
+    """The node answers only after the third probe of the fallback, long after the timeout."""
+    fallback, fallback_timeouts, may_answer = SimpleNamespace(url="b"), [], threading.Event()
+
+    def fetch_progress(sender, endpoint, timeout_seconds):
+        if endpoint is not fallback:
+            assert may_answer.wait(timeout_seconds)
+        elif is_missing:
+            raise ProblemError(ErrorCode.UPLOAD_NOT_FOUND, "", 404, {})
+        else:
+            fallback_timeouts.append(timeout_seconds)
+            if len(fallback_timeouts) == 3:
+                may_answer.set()
+        return PROGRESS
+
+    monkeypatch.setattr(ChunkSender, "_fetch_progress", fetch_progress)
+    monkeypatch.setattr(chunk_sender, "FALLBACK_PROBE_SECONDS", 0.01)
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))
+        if is_listening:
+            server.listen()
+        url = f"https://127.0.0.1:{server.getsockname()[1]}"
+        endpoint = Endpoint(url, "token", create_tls_context("", None))
+        sender = ChunkSender(endpoint, fallback, "/upload", None, range(1))
+        if message is None:
+            sender.check_progress(0.001)
+            assert fallback_timeouts[:3] == [0.01, 0.02, 0.04]
+        else:
+            with pytest.raises(TransportError, match=message):
+                sender.check_progress(0.001)
+    may_answer.set()

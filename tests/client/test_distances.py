@@ -1,0 +1,86 @@
+"""The order of the endpoints by distance. tests/faults/test_regions.py has real delays."""
+
+import pytest
+
+from petrel.client.errors import ProblemError
+from petrel.client.network import distances
+from petrel.client.network.distances import Distances
+from petrel.client.network.transport import Transport
+from petrel.client.state import StateDirectory
+from petrel.protocol.credentials import Credentials
+from petrel.protocol.errors import ErrorCode
+
+HOSTS = [f"127.0.0.{index + 1}" for index in range(9)]
+
+
+@pytest.mark.parametrize(
+    ("seconds", "home_seconds", "expected_ranks"),
+    [
+        ([0.001, 0.012, 0.07], 0.001, [0, 0, 1]),
+        ([0.1, 0.135, 0.17], 0.1, [0, 0, 1]),
+        ([None, 0.002, 0.07], 0.001, [2, 0, 1]),
+        ([None, 0.04, 0.08], 0.001, [2, 0, 0]),
+        ([None, 0.04, 0.08], None, [2, 0, 1]),
+        ([None, None], None, [2, 2]),
+    ],
+)
+def test_hosts_are_ranked_by_round_trip(seconds, home_seconds, expected_ranks):
+    ranks = Distances(0, dict(zip(HOSTS, seconds, strict=False)), home_seconds).rank_hosts()
+    assert list(ranks.values()) == expected_ranks
+
+
+@pytest.fixture
+def measured_hosts(monkeypatch):
+    """The first three hosts are near. No test opens a connection."""
+    hosts = []
+
+    def measure_distances(endpoints, previous):
+        hosts.extend(endpoint.host for endpoint in endpoints)
+        seconds = {host: 0.001 if host in HOSTS[:3] else 0.07 for host in HOSTS}
+        return Distances(distances.time.time(), seconds, 0.001)
+
+    monkeypatch.setattr(distances, "measure_distances", measure_distances)
+    return hosts
+
+
+def create_transport(state_path, site_index=0):
+    credentials = Credentials(
+        name="site",
+        token=f"token-{site_index}",
+        endpoints=[f"https://{host}:7000" for host in HOSTS],
+        ca_certificate="",
+        signing_public_keys=[],
+        preferred_endpoint_index=site_index,
+    )
+    return Transport(credentials, state=StateDirectory(state_path))
+
+
+def test_sites_spread_over_the_nearest_nodes_and_share_one_measurement(tmp_path, measured_hosts):
+    transports = [create_transport(tmp_path, index) for index in range(30)]
+    hosts = [each.call_with_retries(lambda endpoint: endpoint.host) for each in transports]
+    assert set(hosts) == set(HOSTS[:3])
+    assert max(map(hosts.count, HOSTS)) <= 15
+    assert sorted(measured_hosts) == HOSTS
+
+
+def test_second_long_poll_goes_to_another_region(tmp_path, measured_hosts):
+    (transport := create_transport(tmp_path)).prefer_nearest_endpoints()
+    endpoints = transport.list_hedged_endpoints()
+    assert [endpoint.rank for endpoint in endpoints] == [0, 1, 0, 0, 1, 1, 1, 1, 1]
+
+
+def test_site_leaves_a_region_after_two_refusals_and_returns_later(tmp_path, measured_hosts):
+    transport, called_hosts = create_transport(tmp_path), []
+
+    def call_node(endpoint):
+        called_hosts.append(endpoint.host)
+        if endpoint.host in HOSTS[:3]:
+            raise ProblemError(ErrorCode.INTERNAL_ERROR, "no quorum", 503, {})
+
+    transport.call_with_retries(call_node)
+    transport.call_with_retries(call_node)
+    assert [host in HOSTS[:3] for host in called_hosts] == [True, True, False, False]
+    transport._failback_at = 0
+    for endpoint in transport.endpoints:
+        endpoint.retry_at = 0
+    assert transport.call_with_retries(lambda endpoint: endpoint.host) == called_hosts[0]

@@ -1,0 +1,106 @@
+"""The signed index across a key rotation, an update of the proxy set and a restore."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from petrel.client.images.directory import fetch_signed_index
+from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
+from tests.admin.operator_support import run_command, run_json_command, wait_until
+from tests.agent.test_modes import add_download_only_sites
+from tests.client.network import SiteShell
+from tests.images.image_sources import read_files, write_png
+from tests.images.published_set import publish_set
+from tests.images.test_fetch import FIRST_ID, SECOND_ID
+from tests.learner.inputs import write_backbone
+
+
+@pytest.mark.slow
+def test_index_survives_a_rotation_an_update_and_a_restore(tmp_path):
+    with publish_set(tmp_path) as published:
+        network, cluster_path = published.network, published.network.cluster.directory
+        path, backup = tmp_path / "first" / "images", tmp_path / "backup"
+        update_arguments = "proxy-set", "update", published.output / "proxy-set.csv"
+        assert "set-images" in published.fetch_images(path, exit_code=1)
+        published.sign_images()
+        published.run_operator("cluster", "rotate-keys", cluster_path)
+        for _ in range(2):
+            network.publish_round()
+        assert published.fetch_images(path)["downloaded_count"] == 300
+        published.run_operator("backup", "create", backup)
+
+        (published.source / FIRST_ID).unlink()
+        write_png(published.source / SECOND_ID, 1000)
+        write_png(published.source / "ward 3" / "é300.png", 1001)
+        published.pack_images()
+        assert FIRST_ID in published.sign_images(exit_code=1)
+        published.run_operator(*update_arguments)
+        assert list(published.fetch_images(path, exit_code=1)["failures"]) == ["ward 3/é300.png"]
+        published.sign_images()
+        assert published.fetch_images(path)["downloaded_count"] == 2
+        assert "Note: an array has no image IDs" in published.invoke_site(path, "check").stdout
+        expected = read_files(published.source)
+        assert read_files(path).items() > expected.items()
+
+        lose_every_disk(network)
+        published.run_operator("backup", "restore", backup, cluster_path)
+        start_restored_nodes(network)
+        published.run_operator(*update_arguments)
+        # The cluster has the earlier index again, and the site does not return to it.
+        assert published.fetch_images(path)["downloaded_count"] == 0
+        path = tmp_path / "second" / "images"
+        assert "set-images" in published.fetch_images(path, exit_code=1)
+        published.sign_images()
+        published.fetch_images(path)
+        assert read_files(path) == expected
+
+
+@pytest.mark.slow
+def test_fetch_moves_a_download_only_agent_to_the_new_set_and_its_provenance(tmp_path):
+    with publish_set(tmp_path) as published, ExitStack() as cleanup:
+        network, directory = published.network, tmp_path / "reader"
+        published.sign_images()
+        signed_indexes = [fetch_signed_index(network.operator.transport)]
+        shell = SiteShell(
+            directory, *add_download_only_sites(network.cluster, directory, ["reader"])
+        )
+        assert shell.run_petrel("proxy-set", "fetch", "images").returncode == 0
+        options = "--proxy-images=images", "--agent-directory=agent"
+        agent = shell.start_petrel(
+            "agent", "--model", write_backbone(tmp_path / "a.onnx"), *options
+        )
+        cleanup.callback(cleanup.enter_context(agent).kill)
+
+        def publish_round():
+            """Return the agent's warnings once it waits for the next teacher."""
+            number = network.operator.get_current_round().round
+            network.publish_round()
+
+            def find_health():
+                assert agent.poll() is None, agent.stderr.read()
+                path = directory / "agent" / "health.json"
+                health = json.loads(path.read_text()) if path.exists() else {}
+                is_waiting = health.get("activity") == "waiting for the teacher"
+                return is_waiting and health["last_round"] == number and health
+
+            return wait_until(find_health)["warnings"]
+
+        assert publish_round() == []
+        write_png(published.source / "ward 3" / "é300.png", 1001)
+        published.pack_images()
+        published.run_operator("proxy-set", "update", published.output / "proxy-set.csv")
+        published.sign_images()
+        signed_indexes.append(fetch_signed_index(network.operator.transport))
+        assert "petrel proxy-set fetch" in publish_round()[0]
+        assert shell.run_petrel("proxy-set", "fetch", "images").returncode == 0
+        assert publish_round() == []
+
+    arguments = directory / "site.toml", "provenance", "verify", directory / "agent" / "best"
+    report = run_json_command(*arguments)
+    assert report["verified_versions"] == [1, 2, 3] and "model.onnx" in report["files"]
+    assert report["image_indexes"] == [each.index_sha256 for each in signed_indexes]
+    assert "backbone" in json.dumps(report["model"])
+    path = directory / "agent" / "best" / "provenance.json"
+    path.write_text(path.read_text().replace(signed_indexes[0].index_sha256, "0" * 64))
+    assert "the image index of teacher version 1" in run_command(*arguments, exit_code=1)

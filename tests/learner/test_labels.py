@@ -1,0 +1,88 @@
+import numpy as np
+import pytest
+
+from petrel.learner.labels import read_label_table
+from petrel.learner.validation import compute_resampled_aurocs, select_validation_rows
+from petrel.protocol.ranking import compute_auroc_change_error, compute_ranking_scores
+from petrel.tables.options import ColumnOptions, TableError
+from tests.learner.inputs import FINDINGS
+
+NAN = np.nan
+
+
+@pytest.fixture
+def read_labels(tmp_path):
+    (tmp_path / "a.png").touch()
+
+    def read_text(text, **options):
+        (tmp_path / "labels.csv").write_bytes(text.encode())
+        return read_label_table(tmp_path / "labels.csv", FINDINGS, ColumnOptions(**options))
+
+    return read_text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,patient_id,Edema,Pleural Effusion\na.png,007,1,\nb/c.dcm,7,,0\n",
+        "Path,Sex,Age,Patient ID,pleural_effusion,edema\n"
+        "a.png,M,6,007,-1.0,1.0\nb/c.dcm,F,3,7,0,-1",
+        "\ufeffpatient;file;EDEMA;Pleural Effusion\r\n"
+        "007;a.png;yes;?\r\n7;b\\c.dcm;NA;No\r\n;;;\r\n",
+    ],
+    ids=["clean", "CheXpert", "spreadsheet"],
+)
+def test_saved_forms_give_the_same_table(read_labels, tmp_path, text):
+    table = read_labels(text)
+    assert table.paths == [str(tmp_path / "a.png"), str(tmp_path / "b" / "c.dcm")]
+    assert table.patient_ids == ["007", "7"]
+    assert table.unmapped_column_problem is None
+    np.testing.assert_array_equal(table.labels, [[1, NAN, NAN], [NAN, 0, NAN]])
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("path,Edema\na.png,1\nb.png,2\n", "line 3, column 'Edema': the label is not 1 or 0"),
+        ("path,Edema\na.png,mild\n", "line 2, column 'Edema': the cell is not a number"),
+        ("path,patient_id,Edema\na.png,,1\n", "line 2, column 'patient_id': the cell is empty"),
+        ("path,patient,subject_id,Edema\na.png,1,2,1\n", "could each identify the patient"),
+        ("scan,Edema\na.png,1\n", "no column is named 'path'"),
+        ("path,target\na.png,1\n", "unmapped columns 'target'"),
+        ("path,Edema\nmissing.png,1\n", "none of its images exists"),
+    ],
+)
+def test_invalid_table_is_refused_with_its_location(read_labels, text, message):
+    with pytest.raises(TableError, match=f"labels.csv: .*{message}"):
+        read_labels(text)
+
+
+def test_misspelt_finding_is_reported_until_it_is_mapped(read_labels):
+    text = "path,Oedema,Mass\na.png,1,0\n"
+    assert "unmapped columns 'Oedema'" in read_labels(text).unmapped_column_problem
+    table = read_labels(text, columns={"Oedema": "Edema"})
+    assert table.unmapped_column_problem is None
+    np.testing.assert_array_equal(table.labels, [[1, NAN, 0]])
+
+
+def test_validation_part_depends_only_on_the_patient():
+    patient_ids = np.arange(2000).astype(str)
+    is_validation = select_validation_rows(patient_ids)
+    rows = np.random.default_rng(0).integers(2000, size=500)
+    assert np.array_equal(select_validation_rows(patient_ids[rows]), is_validation[rows])
+    assert is_validation.mean() == pytest.approx(0.2, abs=0.03)
+
+
+def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
+    generator = np.random.default_rng(0)
+    labels = generator.binomial(1, 0.3, 300).astype(float)
+    first = generator.normal(labels).round(1)
+    second = generator.normal(first)
+    rows = np.arange(300).repeat(5)
+    first_aurocs, second_aurocs = (
+        compute_resampled_aurocs(scores[rows, None], labels[rows, None], rows.astype(str))
+        for scores in (first, second)
+    )
+    assert first_aurocs[0] == pytest.approx(compute_ranking_scores(first, labels)[0])
+    expected_error = compute_auroc_change_error(first, second, labels == 1)
+    assert np.std(first_aurocs - second_aurocs) == pytest.approx(expected_error, rel=0.2)

@@ -1,0 +1,105 @@
+"""Recoveries of real etcd members without a node that has been dead for a while."""
+
+import pytest
+
+from petrel.etcd.supervisor import member_rules, messages
+from petrel.etcd.supervisor.absence_rules import Admission
+from tests.metadata.member_cluster import MemberCluster, delete_reference_files, retry_request
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def short_timeouts(monkeypatch):
+    monkeypatch.setattr(messages, "DEAD_NODE_SECONDS", 3)
+    monkeypatch.setattr(member_rules, "DEAD_NODE_INTERVAL_SECONDS", 1)
+
+
+async def wait_for_absence(cluster, absent_nodes):
+    """Later faults then make no further node absent."""
+    others = [each for index, each in cluster.supervisors.items() if index not in absent_nodes]
+    await cluster.wait_until(
+        lambda: all(each.is_serving and each.list_absent_nodes() == absent_nodes for each in others)
+    )
+    messages.DEAD_NODE_SECONDS = 3600
+
+
+def restore_disk_undetectably(cluster, index):
+    cluster.restore_disk(index)
+    delete_reference_files(
+        cluster.get_token_path(index).parent, cluster.get_etcd_path(index).parent
+    )
+
+
+async def test_old_disk_loses_no_commit_beside_an_absent_node(tmp_path, short_timeouts):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        cluster.pause(2)
+        await wait_for_absence(cluster, [2])
+        await cluster.kill(1)
+        cluster.back_up_disk(1)
+        cluster.start(1)
+        await cluster.write_receipts(0)
+        await cluster.kill(0, 1)
+        restore_disk_undetectably(cluster, 1)
+        cluster.start(0, 1)
+        await cluster.wait_until_serving(0, 1)
+        cluster.resume(2)
+        await cluster.check_receipts()
+
+
+async def test_old_disk_does_not_make_a_readmitted_node_absent_again(tmp_path, short_timeouts):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(2)
+        await wait_for_absence(cluster, [2])
+        await cluster.kill(1)
+        cluster.back_up_disk(1)
+        cluster.start(1)
+        await cluster.check_receipts()
+        cluster.start(2)
+        await cluster.check_receipts()
+        await cluster.kill(0)
+        await cluster.write_receipts(2)
+        await cluster.kill(1, 2)
+        restore_disk_undetectably(cluster, 1)
+
+        cluster.start(0, 1)
+        for index in (0, 1):
+            await cluster.wait_for_status(index, "nodes [2] do not answer and may")
+
+        cluster.start(2)
+        await cluster.check_receipts()
+
+
+async def test_absent_node_is_not_admitted_while_the_others_cannot_reach_it(
+    tmp_path, short_timeouts
+):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        await cluster.kill(2)
+        await wait_for_absence(cluster, [2])
+        cluster.unreachable_indices.add(2)
+        cluster.start(2)
+
+        await cluster.wait_for_status(2, "only 0 of 3 nodes reach this absent node")
+        async with cluster.open_admin(0) as admin:
+            assert await retry_request(lambda: admin.read_admissions([2])) == [Admission(2, 0)]
+
+        cluster.unreachable_indices.clear()
+        await cluster.check_receipts()
+        assert cluster.supervisors[0].list_absent_nodes() == []
+
+
+async def test_recovery_timeout_applies_only_if_every_node_has_it(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        await cluster.supervisors[0].store_recovery_timeout(0.001)
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1)
+        for index in (0, 1):
+            await cluster.wait_for_status(index, "nodes [2] do not answer and may")
+
+        await cluster.supervisors[1].store_recovery_timeout(2)
+
+        await cluster.check_receipts()
+        cluster.start(2)
+        await cluster.check_receipts()

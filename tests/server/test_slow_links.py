@@ -1,0 +1,71 @@
+"""The rule by which a node finds its own link slow."""
+
+import pytest
+
+from petrel.rpc.methods import LinkQuality
+from petrel.rpc.slow_links import LinkMeter, SlowLinkDetector
+
+LOCAL, REGIONAL = LinkQuality(0.001), LinkQuality(0.07, 0.04)
+DISTANT, CONGESTED, FLAPPING = LinkQuality(0.4), LinkQuality(0.2, 0.2), LinkQuality(0, 0, 3)
+
+
+def list_states(detector, times, own, peers=(LOCAL,) * 4, bytes_per_second=0, is_connected=True):
+    states = []
+    for now in times:
+        detector.update_state(own, bytes_per_second, peers, 3, is_connected, now)
+        states.append(detector.is_slow)
+    return states
+
+
+def create_detector():
+    list_states(detector := SlowLinkDetector(), [0], LOCAL)
+    return detector
+
+
+@pytest.mark.parametrize(
+    ("own", "peers", "bytes_per_second", "is_slow"),
+    [
+        (DISTANT, [REGIONAL] * 4, 0, True),
+        (CONGESTED, [LOCAL] * 3 + [CONGESTED], 1e5, True),
+        (FLAPPING, [LOCAL] * 4, 1e8, True),
+        (LinkQuality(0.2, 0.1, 2), [LOCAL] * 4, 0, False),
+        (CONGESTED, [LOCAL] * 4, 1e7, False),
+        (CONGESTED, [LinkQuality(0.1, 0.1)] * 4, 0, False),
+        (DISTANT, [LOCAL] * 2 + [DISTANT] * 2, 0, False),
+        (DISTANT, [LOCAL] * 2, 0, False),
+        (FLAPPING, [FLAPPING] * 4, 0, False),
+    ],
+)
+def test_link_is_slow_only_if_unloaded_and_far_worse_than_a_quorum(
+    own, peers, bytes_per_second, is_slow
+):
+    states = list_states(create_detector(), range(1, 10), own, peers, bytes_per_second)
+    assert any(states) == states[-1] == is_slow
+
+
+def test_short_delays_are_ignored_and_each_relapse_doubles_the_hold_time():
+    detector = create_detector()
+    for start, hold_seconds in [(1, 20), (101, 40), (201, 80), (2001, 20)]:
+        list_states(detector, [start - 1], LOCAL)
+        assert list_states(detector, [start, start + 1], CONGESTED) == [False, True]
+        assert sum(list_states(detector, range(start + 2, start + 99), LOCAL)) == hold_seconds
+
+
+def test_slow_node_serves_once_the_others_need_it_but_not_while_it_reconnects():
+    detector = create_detector()
+    assert list_states(detector, [1, 2], DISTANT)[-1]
+    assert all(list_states(detector, range(3, 10), DISTANT, [], is_connected=False))
+    assert list_states(detector, range(10, 14), DISTANT, [LOCAL] * 2) == [True] * 3 + [False]
+
+
+def test_meter_reports_the_nearest_quorum_and_counts_only_outages_by_packet_loss():
+    meter, voters = LinkMeter(), range(5)
+    for peer, seconds in [(1, 0.25), (1, 1), (2, 0.25), (2, 0.5), (3, 2), (3, 4), (9, 0)]:
+        meter.record_round_trip(peer, seconds)
+    assert meter.get_quality(voters, 3, 0) == LinkQuality(1, 0.75, 0)
+    for now, has_lost_packets in enumerate([True, False, True]):
+        for peer in range(1, 5):
+            meter.record_round_trip(peer, 0)
+        for peer in range(1, 5):
+            meter.record_disconnection(peer, has_lost_packets, 2, now)
+    assert [meter.get_quality(voters, 3, now).outage_count for now in (3, 21, 23)] == [2, 1, 0]

@@ -1,0 +1,117 @@
+"""The order in which an overloaded node admits uploads, and what it tells the other sites."""
+
+import asyncio
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from petrel import Client
+from petrel.client.network.endpoint import Endpoint
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.provisioning.node_processes import stop_node_processes
+from petrel.server.http import upload_queue
+from petrel.server.http.upload_queue import UploadQueue
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import create_predictions, wait_until
+
+NODE_THAT_IS_FULL_WHILE_A_FILE_EXISTS = """
+import sys
+from pathlib import Path
+from petrel.server.node import process
+from petrel.server.upload.gateway import Gateway
+
+Gateway.count_admitted_uploads = lambda _: 10**6 * Path(sys.argv[2]).exists()
+process.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+"""
+
+
+class BusyNode:
+    """It has one slot, which is in use."""
+
+    def __init__(self):
+        self.upload_count, self.delays = 1, asyncio.Queue()
+        self._admitted_names = asyncio.Queue()
+        self.queue = UploadQueue(1, lambda: self.upload_count, self.delays.put_nowait)
+
+    async def start_upload(self, site_name, may_defer=False):
+        await self.queue.admit_upload(site_name, may_defer)
+        self.upload_count += 1
+        self._admitted_names.put_nowait(site_name)
+
+    async def finish_upload(self):
+        """Return the site that gets the slot."""
+        self.upload_count -= 1
+        return await asyncio.wait_for(self._admitted_names.get(), 60)
+
+
+async def test_site_that_returns_precedes_later_ones_and_an_absent_one_blocks_none(monkeypatch):
+    monkeypatch.setattr(upload_queue, "MAX_HOLD_SECONDS", 0.01)
+    monkeypatch.setattr(upload_queue, "RETURN_GRACE_SECONDS", 3600)
+    node = BusyNode()
+    for name in ("absent", "returning"):
+        with pytest.raises(ApiError) as refusal:
+            await node.start_upload(name, may_defer=True)
+        assert refusal.value.code is ErrorCode.UPLOAD_QUEUED
+        assert 1 <= int(refusal.value.response_headers["Retry-After"]) <= 20
+    names = ["cancelled", "later", "last", "returning"]
+    requests = [asyncio.create_task(node.start_upload(name)) for name in names]
+    await asyncio.sleep(0)
+    requests[0].cancel()
+
+    assert [await node.finish_upload() for _ in range(3)] == ["returning", "later", "last"]
+    assert node.upload_count == 1
+
+
+async def test_deadline_waits_for_a_site_that_was_told_to_return(monkeypatch):
+    monkeypatch.setattr(upload_queue, "MAX_HOLD_SECONDS", 0)
+    monkeypatch.setattr(upload_queue, "RETURN_GRACE_SECONDS", 3600)
+    node = BusyNode()
+    with pytest.raises(ApiError):
+        await node.start_upload("returning", may_defer=True)
+    node.upload_count = 0
+    async with asyncio.timeout(60):
+        assert 0 < await node.delays.get() < (delay_seconds := await node.delays.get())
+    assert await node.queue.admit_upload("returning", may_defer=True) >= delay_seconds
+
+
+async def test_position_outlasts_the_longest_pause_of_the_sdk(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr(upload_queue, "time", clock)
+    monkeypatch.setattr(upload_queue, "MAX_HOLD_SECONDS", 0)
+    node, now = BusyNode(), 0
+    for index in range(100):
+        now = index / 1000
+        with pytest.raises(ApiError) as refusal:
+            await node.start_upload(f"site-{index}", may_defer=True)
+    assert refusal.value.response_headers["Retry-After"] == "20"
+    now = 1.25 * 20 + 2
+    assert await asyncio.wait_for(node.delays.get(), 60) > now - 0.1
+
+
+def test_sdk_sends_no_body_while_it_is_queued(tmp_path, monkeypatch):
+    methods, open_response = [], Endpoint.open_response
+
+    def record_request(endpoint, method, path, **options):
+        if "/uploads" in path:
+            methods.append(method)
+        return open_response(endpoint, method, path, **options)
+
+    (marker_path := tmp_path / "full").touch()
+    cluster = LocalCluster(tmp_path / "cluster", 1, 300, 2)
+    command = [sys.executable, "-c", NODE_THAT_IS_FULL_WHILE_A_FILE_EXISTS]
+    process = subprocess.Popen([*command, cluster.get_node_directory(0), marker_path])
+    try:
+        [credentials] = cluster.add_sites(["queued"])
+        monkeypatch.setattr(Endpoint, "open_response", record_request)
+        with Client(credentials, state_directory=tmp_path) as client, ThreadPoolExecutor() as pool:
+            upload = pool.submit(client.upload_predictions, create_predictions((300, 2), 0))
+            wait_until(lambda: len(methods) >= 3)
+            assert set(methods) == {"POST"}
+            marker_path.unlink()
+            assert upload.result().round == 1
+    finally:
+        stop_node_processes([process])
+        cluster.stop()
