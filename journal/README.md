@@ -5,8 +5,9 @@ Each entry records one design decision: the problem, every option with its numbe
 ## Structure and manual
 
 - [Splitting the schema, the node and the operator's client](package-structure.md)
-- [The node's structure](structure.md)
+- [The node's structure](structure.md). **Partly superseded** by [package-structure.md](package-structure.md)
 - [The manual](manual.md)
+- [Constants and edge cases of 0.5.0](details-of-0.5.md), which the manual omits
 - [The time and disk space of the test suites](test-suite-cost.md)
 - [The duration and reliability of CI](ci-time.md)
 - [The site distribution](site-distribution.md)
@@ -14,11 +15,11 @@ Each entry records one design decision: the problem, every option with its numbe
 ## Metadata and etcd
 
 - [The metadata store](metadata-store.md)
-- [One etcd request for an interval's transactions](cluster-group-commit.md). It supersedes the paced reads of [burst.md](burst.md)
+- [One etcd request for an interval's transactions](cluster-group-commit.md)
 - [Several tasks in one cluster](task-scope.md)
 - [The metadata of 20,000 sites](twenty-thousand-sites.md)
-- [Restart rules for etcd members](restart-rules.md)
-- [Recovering without dead nodes](absent-nodes.md). It supersedes the wait for all N nodes in [restart-rules.md](restart-rules.md)
+- [Restart rules for etcd members](restart-rules.md). **Partly superseded** by [absent-nodes.md](absent-nodes.md)
+- [Recovering without dead nodes](absent-nodes.md)
 - [etcd's election timeout across regions](election-timeout.md)
 - [Restarting all nodes together, and reloading certificates](cluster-restart.md)
 - [One state machine for a running etcd member](member-state-machine.md)
@@ -30,6 +31,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Changing the nodes of a running cluster](node-changes.md)
 - [A disk that hangs while its node joins or is replaced](hung-disk-during-node-change.md)
 - [Events instead of polling, and a faster failover](control-plane.md)
+- [Regions: nearest nodes, standbys and a lost region](regions.md)
+- [A node with a slow link counts as failed](slow-nodes.md)
 
 ## Uploads and storage
 
@@ -40,11 +43,11 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Redundancy](redundancy.md)
 - [Worker processes for a node's bytes](byte-workers.md)
 - [Using more than one core for uploads](all-cores.md). **Superseded** by [byte-workers.md](byte-workers.md)
-- [Shortening the burst](burst.md)
-- [Rebuilding a dead owner's shards before the close](early-rebuild.md)
+- [Shortening the burst](burst.md). **Partly superseded** by [cluster-group-commit.md](cluster-group-commit.md)
+- [Rebuilding a dead owner's shards before the close](early-rebuild.md). **Partly superseded** by [regions.md](regions.md) and [national-publication.md](national-publication.md)
 - [Bounding what a client of the public port can cost](public-port.md)
-- [Receipts at rest, and idempotency keys for ever](receipts.md)
-- [4-bit votes](vote-encoding.md)
+- [Receipts at rest, and idempotency keys for ever](receipts.md). **Partly superseded** by [twenty-thousand-sites.md](twenty-thousand-sites.md)
+- [4-bit votes](vote-encoding.md). **Partly superseded** by [vote-version-1.md](vote-version-1.md)
 - [Rounding that averages out](rounding-phases.md)
 - [Refusing vote version 1, and counting the uploads that already have a receipt](vote-version-1.md)
 - [Rotating the upload salt, and retries whose body has changed](upload-salt-rotation.md). **Partly superseded** by [independent-check-0.5-sdk.md](independent-check-0.5-sdk.md)
@@ -52,15 +55,15 @@ Each entry records one design decision: the problem, every option with its numbe
 
 ## Rounds, publication and downloads
 
-- [When a round closes](round-schedule.md)
-- [From the deadline to the publication](deadline-to-publication.md): Statistics, screening and caches for thousands of sites. Supersedes the pairwise screening.
-- [Publishing a national round, and one slow node](national-publication.md). It supersedes the reader of [early-rebuild.md](early-rebuild.md) and the scan's panel
+- [When a round closes](round-schedule.md). **Partly superseded** by [deadline-to-publication.md](deadline-to-publication.md)
+- [From the deadline to the publication](deadline-to-publication.md). **Partly superseded** by [national-publication.md](national-publication.md)
+- [Publishing a national round, and one slow node](national-publication.md)
 - [Publication and download](publication.md)
 - [A publication waits for every earlier collusion scan](scan-order.md)
 - [Computing a teacher in worker processes](compute-workers.md)
-- [The kernel, and what else is in C](kernel.md)
-- [The scan's scores and the clipped sums at 6,000 sites](native-scan-and-sums.md), which supersedes the kernel's loops and the scan's costs
-- [What a waiting site costs](cheap-waiting.md)
+- [The kernel, and what else is in C](kernel.md). **Partly superseded** by [native-scan-and-sums.md](native-scan-and-sums.md)
+- [The scan's scores and the clipped sums at 6,000 sites](native-scan-and-sums.md)
+- [What a waiting site costs](cheap-waiting.md). **Partly superseded** by [sites-at-scale.md](sites-at-scale.md)
 - [Thousands of sites at one public port](sites-at-scale.md)
 - [What an idle cluster costs](idle-cost.md)
 - [Where teacher wait goes](teacher-wait.md)
@@ -77,7 +80,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Version 3 of the combining rule](combining-version-3.md). **Partly superseded** by [combining-version-4.md](combining-version-4.md)
 - [Version 2 of the combining rule](combining-version-2.md). **Superseded** by [combining-version-3.md](combining-version-3.md)
 - [The combining rule](combining-rule.md). **Superseded** by [combining-version-2.md](combining-version-2.md)
-- [The collusion scan](collusion-scan.md)
+- [The collusion scan](collusion-scan.md). **Partly superseded** by [native-scan-and-sums.md](native-scan-and-sums.md)
 - [Decoys, false families and the first release](concentrated-attacks.md)
 - [Group limits that accuse nobody](group-limits.md)
 - [Why the teacher narrowed to one feature](lock-in.md)
@@ -130,16 +133,14 @@ Each entry records one design decision: the problem, every option with its numbe
 ## Benchmark methods
 
 - [A load generator for 6,000 sites](national-load-generator.md)
-- [The national round on separate machines](national-run.md)
-- [600 sites: release 0.4.0 against 0.5.0](figures-of-0.5.md)
 - [The load generator and the teacher check](load-generator.md). **Partly superseded** by [national-load-generator.md](national-load-generator.md)
-- [The national round on separate machines](national-run.md)
-- [600 sites: release 0.4.0 against 0.5.0](figures-of-0.5.md)
 - [Measuring the rule in a closed loop](closed-loop-benchmark.md)
 - [Evaluating the combining rule](evaluation.md)
 
-## Measurements of earlier commits
+## Measurements
 
+- [The national round on separate machines](national-run.md)
+- [600 sites: release 0.4.0 against 0.5.0](figures-of-0.5.md)
 - [Accuracy of versions 4 and 5 of the rule](accuracy-of-versions-4-and-5.md)
 - [The figures of release 0.3.0](figures-of-0.3.md)
 - [The figures of release 0.2.0](figures-of-2249c7a.md)
@@ -171,5 +172,3 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Limits that stay on purpose](intended-limits.md)
 - [Suspected defects that were not reproduced](suspected-defects.md)
 - [Areas that nobody had tried](untested-areas.md)
-- [Regions](regions.md): Nearest nodes, standbys in another region, and a lost region.
-- [Slow nodes](slow-nodes.md): A node with a slow link counts as failed.

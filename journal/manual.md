@@ -17,6 +17,12 @@ the links, because merging pages had broken several.
 The table of disk sizes still assumed one byte per vote, although votes have had 4 bits since 0.2.0,
 so it was twice too high.
 
+## Shortening it again
+
+With the features of 0.5.0, `docs/` had 37,700 words and the changelog 7,000. Many sentences described a rare case that an error message already explains, or a tuning constant, and pages began with mechanisms instead of steps. Each page now starts with what its reader must do, and defines its terms. The constants and rare cases that still hold are in [details-of-0.5.md](details-of-0.5.md). The changelog lost its lists of fixes, which the commits and [bugs/](bugs) have, and the upgrade steps that later releases made obsolete.
+
+To audit the changelog, we listed the commands, options, settings, SDK signatures, message fields, routes, error codes, log events, metrics and deployment files of 0.4.0 and 0.5.0, and compared the lists. Six breaks had no entry: the route `/v1/site/array-order` with three fields of `/v1/site`, two attributes of `Aggregator`, the scan outcome `skipped`, renamed log events, the command in the agent's unit, and `benchmarks/agent_gain.py`. Such a comparison cannot find a change of behaviour behind an unchanged name.
+
 ## Which deployment steps were run
 
 | Part | Run | Not run |
