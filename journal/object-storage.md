@@ -36,8 +36,11 @@ day, so only changed objects are read, and `--repair` and `verify` read all.
 | The generation counters, every 2 s | It would also reveal rollbacks within a round, but adds a rule to the recovery protocol and 1.2 million writes a day on 27 nodes |
 | **The latest signed manifest, presented as a site would** | Chosen. It reuses the fork path, and a current key's signature is the proof |
 
-A snapshot from before a key rotation lacks the key that signed the copy. A site's document would be
-refused then. The witness declares a fork instead, which an operator can dismiss.
+A snapshot from before a key rotation lacks the key that signed the copy. At first the witness only declared a
+fork then. That stopped publication, but uploads were still encrypted under the retired secret, and a rotation
+without a later version went unnoticed. It now also keeps the newest endorsed key, and presents that first, again
+as a site would. A node directory from before 0.4.0 lacks `public-ca.crt` and cannot verify the endorsement, so
+there the declaration remains the only effect.
 
 It leaves a gap: a version that was published while the store was down is not witnessed until the store
 returns. `status` does not show an outage of the witness; only the log does.

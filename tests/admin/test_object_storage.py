@@ -8,7 +8,9 @@ import click
 import numpy as np
 import pytest
 
-from petrel.client.operator import backup_directory
+from petrel import Client
+from petrel.client.operator import OperatorClient, backup_directory
+from petrel.protocol.errors import PetrelError
 from petrel.storage.buckets import Bucket
 from tests.admin.disk_copies import (
     copy_disks,
@@ -17,12 +19,13 @@ from tests.admin.disk_copies import (
     start_restored_nodes,
 )
 from tests.admin.operator_support import (
+    create_predictions,
     run_command,
     run_json_command,
     wait_for_histories,
     wait_until,
 )
-from tests.admin.small_network import start_small_network
+from tests.admin.small_network import SHAPE, start_small_network
 from tests.object_store import BUCKET, READER_ACCESS_KEY, run_object_store
 
 
@@ -156,6 +159,13 @@ def test_refusal_of_the_store_is_not_taken_for_damage(store, network, monkeypatc
     assert "SignatureDoesNotMatch" in output and "damaged" not in output
 
 
+def configure_witness(cluster):
+    """Nodes use it from their next start."""
+    for index in range(cluster.node_count):
+        path = cluster.get_node_directory(index) / "node.toml"
+        path.write_text(f'witness_url = "s3://{BUCKET}/witness"\n{path.read_text()}')
+
+
 def test_witness_reveals_snapshots_of_whole_machines_and_its_outage_stops_no_round(store, tmp_path):
     with start_small_network(tmp_path, 3) as network:
         cluster, admin_path = network.cluster, network.cluster.admin_credentials_path
@@ -166,9 +176,7 @@ def test_witness_reveals_snapshots_of_whole_machines_and_its_outage_stops_no_rou
             bucket = Bucket(f"s3://{BUCKET}/witness")
             wait_until(lambda: json.loads(bucket.read_object(key)[0])["version"] == version)
 
-        for index in range(3):
-            path = cluster.get_node_directory(index) / "node.toml"
-            path.write_text(f'witness_url = "s3://{BUCKET}/witness"\n{path.read_text()}')
+        configure_witness(cluster)
         network.publish_round()
         store.process.send_signal(signal.SIGSTOP)
         try:
@@ -189,4 +197,35 @@ def test_witness_reveals_snapshots_of_whole_machines_and_its_outage_stops_no_rou
         version = network.publish_round()
         assert version > lost_version + 1000
         wait_for_witness(version)
+        assert network.operator.get_status().fork is None
+
+
+def test_witness_stops_uploads_after_a_rollback_to_before_a_key_rotation(store, tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        cluster, admin_path = network.cluster, network.cluster.admin_credentials_path
+        name = f"{network.operator.get_status().cluster_id}/default.key.json"
+        secrets_path = cluster.get_node_directory(0) / "secrets.toml"
+        configure_witness(cluster)
+        network.publish_round()
+        copy_disks(cluster)
+        retired_secrets = secrets_path.read_bytes()
+        run_command(admin_path, "cluster", "rotate-keys", cluster.directory)
+        wait_until(lambda: name in store.list_objects("witness"))
+        lost_key = network.operator.list_key_generations()[-1].signing_key.public_key
+
+        cluster.kill_node(0)
+        secrets_path.write_bytes(retired_secrets)
+        roll_back_disks(cluster)
+
+        # A new client has only the first key, so it is no evidence itself.
+        with OperatorClient.from_credentials(admin_path) as operator:
+            fork = wait_until(lambda: operator.get_status().fork)
+        assert (fork.reporter, fork.lost_key) == ("the witness", lost_key)
+        site = Client(network.credentials[0], state_directory=tmp_path / "new", retry_seconds=0)
+        with site, pytest.raises(PetrelError, match="lack its newest keys"):
+            site.upload_predictions(create_predictions(SHAPE, 0), proxy_set_id=network.first_set_id)
+
+        run_command(admin_path, "teacher", "acknowledge-fork", "--yes")
+        run_command(admin_path, "round", "resume", "--confirm-repeated")
+        network.publish_round()
         assert network.operator.get_status().fork is None

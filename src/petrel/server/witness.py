@@ -1,6 +1,6 @@
-"""The *witness*: a copy of the latest manifest in object storage, outside every machine's snapshot.
+"""The *witness*: copies of the latest manifest and signing key, outside every machine's snapshot.
 
-Invariant: a node replaces the copy only after it has presented it to the cluster as a site would,
+Invariant: a node replaces a copy only after it has presented it to the cluster as a site would,
 and only if it is still that copy. An outage of the store delays one publication after a start by
 at most FIRST_CHECK_SECONDS.
 """
@@ -8,16 +8,19 @@ at most FIRST_CHECK_SECONDS.
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from datetime import datetime
 from functools import cached_property
 
+import msgspec
 import structlog
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata.records import KEYS
 from petrel.metadata.recovery.forks import declare_fork
 from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
-from petrel.server.config import NodeConfig
+from petrel.protocol.signing_keys import SeenKey, SigningKey
+from petrel.server.config import NodeDirectory, find_issued_certificate
+from petrel.server.http.seen_versions import SeenVersionHandlers
 from petrel.storage.buckets import Bucket, BucketError, WriteConflictError
 
 REPORTER = "the witness"
@@ -32,15 +35,11 @@ class Witness:
     """Without `config.witness_url` it does nothing."""
 
     def __init__(
-        self,
-        config: NodeConfig,
-        store: MetadataStore,
-        present_manifest: Callable[[bytes, str, str], Awaitable[object]],
-        fetch_fork_time: Callable[[], Awaitable[datetime]],
+        self, directory: NodeDirectory, store: MetadataStore, handlers: SeenVersionHandlers
     ) -> None:
-        self._url, self._key = config.witness_url, f"{config.cluster_id}/{store.task}.json"
-        self._store = store
-        self._present_manifest, self._fetch_fork_time = present_manifest, fetch_fork_time
+        self._url, self._node_path = directory.config.witness_url, directory.path
+        self._name = f"{directory.config.cluster_id}/{store.task}"
+        self._store, self._handlers = store, handlers
         self._first_check = asyncio.Event()
         self.has_failed = False
 
@@ -51,45 +50,73 @@ class Witness:
             self._first_check.set()
 
     async def update_witness(self) -> None:
-        """Record a fork if the cluster has lost the stored version, and else store its latest."""
+        """Record a fork if the cluster has lost a stored copy, and else store its latest."""
         if self._url is None:
             return
         try:
-            content, etag = await asyncio.to_thread(self._read_copy)
-            may_replace = content is None or await self._check_copy(content)
-            self._first_check.set()
-            latest = get_latest_teacher(self._store.snapshot)
-            if may_replace and latest and (document := bytes(latest.manifest_json)) != content:
-                await asyncio.to_thread(self._bucket.replace_object, self._key, document, etag)
+            # The key comes first: a cluster that has lost it can verify the manifest only with it.
+            await self._update_copy(f"{self._name}.key.json", self._check_key, self._encode_key)
+            await self._update_copy(f"{self._name}.json", self._check_manifest, self._get_manifest)
             self.has_failed = False
         except BucketError as error:
-            self._first_check.set()
             self.has_failed = True  # After a conflict too: the other node's version may be older.
             if not isinstance(error, WriteConflictError):
                 logger.warning("witness not updated", reason=str(error))
+        self._first_check.set()
 
     @cached_property
     def _bucket(self) -> Bucket:
         assert self._url is not None
         return Bucket(self._url, REQUEST_TIMEOUT_SECONDS, attempt_count=2)
 
-    def _read_copy(self) -> tuple[bytes | None, str | None]:
+    async def _update_copy(
+        self,
+        name: str,
+        check_copy: Callable[[bytes], Awaitable[None]],
+        get_latest: Callable[[], bytes | None],
+    ) -> None:
+        """Raises BucketError, and ApiError without a quorum."""
+        content, etag = None, None
         try:
-            return self._bucket.read_object(self._key)
+            content, etag = await asyncio.to_thread(self._bucket.read_object, name)
+            await check_copy(content)
         except FileNotFoundError:
-            return None, None
-
-    async def _check_copy(self, content: bytes) -> bool:
-        """Return whether the copy may be replaced. Raises ApiError without a quorum."""
-        try:
-            await self._present_manifest(content, REPORTER, REPORTER)
-        except InvalidInputError as error:
-            logger.warning("witness not readable", reason=str(error))
+            pass
+        except (InvalidInputError, msgspec.DecodeError) as error:
+            logger.warning("witness not readable", name=name, reason=str(error))
         except ApiError as error:
             if error.code is ErrorCode.HISTORY_FORKED:
-                return False
+                return
+            raise
+        if (latest := get_latest()) and latest != content:
+            await asyncio.to_thread(self._bucket.replace_object, name, latest, etag)
+
+    def _encode_key(self) -> bytes | None:
+        """The first generation has no endorsement, and no cluster can lose it."""
+        successors = (self._store.snapshot.get(KEYS) or [])[1:]
+        return msgspec.json.encode(successors[-1].signing_key) if successors else None
+
+    def _get_manifest(self) -> bytes | None:
+        latest = get_latest_teacher(self._store.snapshot)
+        return bytes(latest.manifest_json) if latest else None
+
+    async def _check_key(self, content: bytes) -> None:
+        key = msgspec.json.decode(content, type=SigningKey)
+        authority = find_issued_certificate(self._node_path) or b""
+        await self._store.read_snapshot()
+        try:
+            await self._handlers.present_key(SeenKey(key, authority.decode()), REPORTER)
+        except ApiError as error:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
-            # A snapshot from before a rotation lacks the key that signed the copy.
-            await self._store.run_transaction(declare_fork, REPORTER, await self._fetch_fork_time())
-        return True
+            raise InvalidInputError(str(error)) from error
+
+    async def _check_manifest(self, content: bytes) -> None:
+        try:
+            await self._handlers.present_manifest(content, REPORTER, REPORTER)
+        except ApiError as error:
+            if error.code is not ErrorCode.INVALID_SIGNATURE:
+                raise
+            # No known key signed the copy, so the operator decides whether the fork is real.
+            now = await self._handlers.fetch_fork_time()
+            await self._store.run_transaction(declare_fork, REPORTER, now)

@@ -100,8 +100,11 @@ class SeenVersionHandlers:
 
         If the cluster has lost that rotation, the answer is `history_forked`, and it stops signing.
         """
-        key = body.signing_key
-        if not self.keys.is_key_endorsed(body):
+        return await self.present_key(body, caller.name)
+
+    async def present_key(self, seen: SeenKey, reporter: str) -> SigningKey:
+        key = seen.signing_key
+        if not self.keys.is_key_endorsed(seen):
             raise ApiError(
                 ErrorCode.INVALID_SIGNATURE, "this node's authority endorsed no such key"
             )
@@ -110,7 +113,7 @@ class SeenVersionHandlers:
         def record_key(transaction: Transaction) -> bool:
             # An acknowledgement can add a generation between two evaluations.
             replaced_keys = self.keys.list_replaced_keys()
-            return forks.record_endorsed_key(transaction, key, replaced_keys, caller.name, now)
+            return forks.record_endorsed_key(transaction, key, replaced_keys, reporter, now)
 
         if await self.store.run_transaction(record_key):
             raise ApiError(

@@ -189,10 +189,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             await compact_history(services.core.etcd)
 
     outside_witness = witness.Witness(
-        services.core.directory.config,
-        store,
-        create_seen_version_handlers(services).present_manifest,
-        services.schedule_monitor.fetch_fork_time,
+        services.core.directory, store, create_seen_version_handlers(services)
     )
 
     async def publish_backlog() -> None:
@@ -262,7 +259,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         Loop(publish_backlog, publishing),
         Loop(
             outside_witness.update_witness,
-            [LATEST_VERSION, FORK],
+            [LATEST_VERSION, KEYS, FORK],
             is_pending=lambda: outside_witness.has_failed,
             poll_seconds=witness.RETRY_SECONDS,
             idle_seconds=3600,
