@@ -23,6 +23,8 @@ With the features of 0.5.0, `docs/` had 37,700 words and the changelog 7,000. Ma
 
 To audit the changelog, we listed the commands, options, settings, SDK signatures, message fields, routes, error codes, log events, metrics and deployment files of 0.4.0 and 0.5.0, and compared the lists. Six breaks had no entry: the route `/v1/site/array-order` with three fields of `/v1/site`, two attributes of `Aggregator`, the scan outcome `skipped`, renamed log events, the command in the agent's unit, and `benchmarks/agent_gain.py`. Such a comparison cannot find a change of behaviour behind an unchanged name.
 
+Two measurements in `privacy.md` predated version 6 of the rule. `benchmarks/collusion_scan.py sensitivity` had given 29 changed decisions in 100 trials. With its defaults, it now limits no site for shifts of 0, 0.15, 0.3 and 0.5 logits, and no trial changes that. At 1 logit it limits 76 sites, and 51 of 100 trials change up to 6 of them. At 4 logits it limits 78, and 3 trials change one.
+
 ## Which deployment steps were run
 
 | Part | Run | Not run |
