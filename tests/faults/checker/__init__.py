@@ -1,7 +1,5 @@
 """Tests a recorded history against the promises P1 to P8. Performs no I/O."""
 
-from functools import partial
-
 from tests.faults.checker import (
     audit_log,
     counting,
@@ -32,7 +30,6 @@ CHECKS = [
     versions.check_round_order,
     versions.check_coverage,
     audit_log.check_publication_records,
-    counting.check_vote_counts,
     counting.check_noise,
     membership.check_removed_nodes,
     membership.check_change_records,
@@ -45,5 +42,9 @@ def check_history(
     history: History, deployment: Deployment, oracle=recompute_teachers
 ) -> list[Violation]:
     evidence = Evidence(history, deployment)
-    checks = [*CHECKS, partial(counting.check_recomputed_teachers, oracle=oracle)]
-    return [violation for check in checks for violation in check(evidence)]
+    expected_teachers = counting.compute_expected_teachers(evidence, oracle)
+    return [
+        *(violation for check in CHECKS for violation in check(evidence)),
+        *counting.check_vote_counts(evidence, expected_teachers),
+        *counting.check_recomputed_teachers(evidence, expected_teachers),
+    ]

@@ -6,6 +6,7 @@ from fractions import Fraction
 import numpy as np
 
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.oracle import ExpectedTeacher
 from tests.faults.predictions import CONSTANT_IMAGES
 
 
@@ -28,10 +29,23 @@ def _compute_untested_vote_count(deployment) -> int:
     return 2 * _compute_fault_budget(deployment) + margin
 
 
-def check_vote_counts(evidence: Evidence):
+def compute_expected_teachers(evidence: Evidence, oracle) -> dict[int, ExpectedTeacher]:
+    """Return `oracle(deployment, teachers)` by version, until a round is empty or unordered."""
+    teachers, last_round = [], 0
+    for teacher in evidence.teachers:
+        if not teacher.predictions or teacher.manifest.round <= last_round:
+            break
+        teachers.append(teacher)
+        last_round = teacher.manifest.round
+    versions = [teacher.manifest.version for teacher in teachers]
+    return dict(zip(versions, oracle(evidence.deployment, teachers), strict=True))
+
+
+def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedTeacher]):
     """A cell has a label if and only if the receipts give it a quorum of votes.
 
-    The label may be provisional only while the cell has to pass the support test.
+    The label may be provisional only while the cell has to pass the support test. Whether a
+    first label is at the caps of vote version 1 depends on its noise, so the oracle names those.
     """
     deployment = evidence.deployment
     settings = deployment.settings.aggregation
@@ -61,6 +75,8 @@ def check_vote_counts(evidence: Evidence):
         lacks_margin = vote_counts < _compute_untested_vote_count(deployment)
         is_tested = ~was_trusted & (had_quorum | lacks_margin)
         is_missing = ~np.where(is_tested, is_published, is_trusted) & (vote_counts >= quorum)
+        if expected := expected_teachers.get(manifest.version):
+            is_missing &= was_trusted | np.logical_not(expected.is_capped)
         if not may_drop_votes and is_missing.any():
             suspects = _get_common_voters(predictions, has_vote, is_missing)
             detail = f"{is_missing.sum()} cells; {context}; skipped: {suspects}"
@@ -85,16 +101,11 @@ def check_noise(evidence: Evidence):
             yield Violation("P6", "missing_noise", f"version {version}")
 
 
-def check_recomputed_teachers(evidence: Evidence, oracle):
-    """Both tiers of each teacher equal, bit for bit, those of `oracle(deployment, teachers)`."""
-    teachers, last_round = [], 0
-    for teacher in evidence.teachers:
-        if not teacher.predictions or teacher.manifest.round <= last_round:
-            break
-        teachers.append(teacher)
-        last_round = teacher.manifest.round
-    for teacher, expected in zip(teachers, oracle(evidence.deployment, teachers), strict=True):
-        is_different = (teacher.labels.view(np.uint16) != expected.view(np.uint16)).any(axis=0)
+def check_recomputed_teachers(evidence: Evidence, expected_teachers: dict[int, ExpectedTeacher]):
+    """Both tiers of each teacher equal, bit for bit, those of `expected_teachers`."""
+    for teacher, expected in zip(evidence.teachers, expected_teachers.values(), strict=False):
+        expected_bits = expected.labels.view(np.uint16)
+        is_different = (teacher.labels.view(np.uint16) != expected_bits).any(axis=0)
         if is_different.any():
             manifest, image_indices = teacher.manifest, np.flatnonzero(is_different.any(axis=1))
             yield Violation(
