@@ -8,12 +8,14 @@ from itertools import pairwise
 from numbers import Integral
 from typing import Self
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, keys
 from petrel.aggregation.collusion_scan import first_releases, merge_selections, plan_scans
+from petrel.aggregation.distributions import project_state
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.network_size import check_noise_level
@@ -23,6 +25,7 @@ from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
+from petrel.protocol.label_types import apply_label_type, get_label_type
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
@@ -68,7 +71,7 @@ class Aggregator:
                 raise ValueError(f"{name}_count is {count!r}; expected a positive integer")
         self.secret = secrets.token_bytes(32) if secret is None else secret
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
-        self.settings = _convert_settings(settings or {}, site_count)
+        self.settings = _convert_settings(settings or {}, site_count, finding_count)
         self.reference_labels = reference_labels
         if code_table_version not in VOTE_FORMATS:
             raise ValueError(
@@ -137,6 +140,8 @@ class Aggregator:
             _convert_indices("previous_rows", previous_rows, self._state.shape[0]),
             _convert_indices("previous_columns", previous_columns, self._state.shape[1]),
         )
+        if self.settings.has_classes and mapping.columns.tolist() != [*range(self._state.shape[1])]:
+            raise ValueError("previous_columns changes the classes; expected each in its column")
         is_added, image_keys = mapping.rows < 0, self._image_keys[mapping.rows]
         added_count = int(is_added.sum())
         next_keys = self._image_key_count + np.arange(added_count)
@@ -284,6 +289,7 @@ class Aggregator:
             state[shard] = combine_shard(
                 inputs, statistics, noise_key, shard.start, votes, self._state[shard], levels
             )
+            state[shard] = project_state(state[shard], inputs.settings)
         last_round = inputs.round_number + self.settings.exclusion_round_count
         self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
@@ -443,17 +449,18 @@ def _convert_reference_labels(labels: ArrayLike | None, shape: tuple[int, ...]) 
 
 
 def _convert_settings(
-    settings: AggregationSettings | Mapping[str, object], site_count: int
+    settings: AggregationSettings | Mapping[str, object], site_count: int, finding_count: int
 ) -> AggregationSettings:
     """Validate like the server; the constructor of AggregationSettings checks no range."""
-    if isinstance(settings, AggregationSettings):
-        settings = {name: getattr(settings, name) for name in settings.__struct_fields__}
+    values = msgspec.structs.asdict(settings) if isinstance(settings, msgspec.Struct) else settings
     overrides = {
         f"aggregation.{name.removeprefix('aggregation.')}": value
-        for name, value in settings.items()
+        for name, value in values.items()
+        if value is not msgspec.UNSET
     }
     try:
         result = override_settings(Settings(), overrides).aggregation
+        result = apply_label_type(result, get_label_type(result), finding_count)
         check_noise_level(site_count, result)
     except ApiError as error:
         raise ValueError(str(error)) from error

@@ -2,17 +2,19 @@
 
 | Bits   | Content                                                             |
 | ------ | ------------------------------------------------------------------- |
+| 24..31 | the published code XOR the cell's own; 0 in a multi-label task      |
 | 23     | 1 if the center has the level correction (`alignment.py`)           |
 | 20..22 | 1 plus the evidence (`support.py`) of an unverified cell, or else 0 |
 | 16..19 | the run length (`cell_windows.py`), in two's complement             |
 | 8..15  | the published code                                                  |
-| 3..7   | the center minus the published code, in eighths of a code, plus 16  |
+| 3..7   | the center minus the cell's own code, in eighths of a code, plus 16 |
 | 2      | 1 if any version so far has published the cell as trusted           |
 | 0..1   | the Tier in this version                                            |
 
 A cell is *unverified* if it has had a quorum, but has not passed the support test.
 
-The published code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
+A cell publishes its *own code*, unless `distributions.py` projects its row.
+The own code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
 deadband of 2/3 of the stride. Both keep patches small (journal/teacher-wait.md).
 A cell that was never released has state 0.
 """
@@ -35,6 +37,7 @@ CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
 
 _DEADBAND = 2 << CENTER_BITS
+PROJECTION_SHIFT = 24
 _CORRECTED_FLAG = 1 << 23
 _EVIDENCE_SHIFT = 20
 _UNVERIFIED_MASK = 0b111 << _EVIDENCE_SHIFT
@@ -59,10 +62,31 @@ def get_teacher_codes(state: State, include_provisional: bool = False) -> Codes:
     return (state >> _CODE_SHIFT).astype(np.uint8) | is_withheld * np.uint8(NAN_CODE)
 
 
+def get_cell_codes(state: State) -> Integers:
+    """Return each cell's own code."""
+    return (state >> _CODE_SHIFT & 0xFF ^ state >> PROJECTION_SHIFT).view(np.int32)
+
+
+def get_tiers(state: State) -> Integers:
+    """The result is 0 where the state is 0."""
+    return (state & _TIER_MASK).view(np.int32)
+
+
+def replace_labels(state: State, codes: Integers, tiers: Integers) -> State:
+    """Return a state that publishes `codes` at `tiers`, with the same own codes and centers.
+
+    A withheld cell's code must be its own, because the `residuals` file stores no other.
+    """
+    labels = (codes ^ get_cell_codes(state)).astype(STATE_DTYPE) << PROJECTION_SHIFT
+    labels |= (codes << _CODE_SHIFT | tiers).astype(STATE_DTYPE)
+    kept = state & ~np.uint32(0xFF << PROJECTION_SHIFT | 0xFF << _CODE_SHIFT | _TIER_MASK)
+    return np.asarray((kept | labels) * (state != 0), STATE_DTYPE)
+
+
 def get_centers(state: State) -> Integers:
     """The result is meaningless where the state is 0."""
     offsets = state >> _OFFSET_SHIFT & 2 * _DEADBAND - 1
-    return np.asarray((_get_codes(state) << CENTER_BITS) + offsets.view(np.int32) - _DEADBAND)
+    return np.asarray((get_cell_codes(state) << CENTER_BITS) + offsets.view(np.int32) - _DEADBAND)
 
 
 def round_centers(centers: Integers) -> Integers:
@@ -130,7 +154,7 @@ def update_state(
 
     A cell with a quorum is provisional unless it `is_verified`.
     """
-    codes = _get_codes(parent)
+    codes = get_cell_codes(parent)
     offsets = centers - (codes << CENTER_BITS)
     deadbands, units = (_DEADBAND * strides + 2) // MAX_STRIDE, strides << CENTER_BITS
     is_changed = (offsets < -deadbands) | (offsets >= deadbands)
@@ -188,10 +212,6 @@ def convert_16_bit_state(state: NDArray[np.integer]) -> State:
     converted = cells & 0xFF00 | _DEADBAND << _OFFSET_SHIFT | Tier.WITHHELD.value
     converted[select_previously_trusted_cells(cells)] |= 1 << _EVIDENCE_SHIFT
     return np.where((cells & _TIER_MASK == 0) & (cells != 0), converted, cells)
-
-
-def _get_codes(state: State) -> Integers:
-    return (state >> _CODE_SHIFT & 0xFF).view(np.int32)
 
 
 def _select_cells_that_had_quorum(state: State) -> Mask:

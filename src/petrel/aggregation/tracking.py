@@ -79,6 +79,8 @@ def choose_window(
     width = max(min(factor * deviation, max_width), MIN_WIDTH)
     lower_share = float(np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES))
     lower_share = interpolate_by_convergence(deviation, 1 / 2, lower_share)
+    if inputs.settings.has_classes:  # A rise of one class would be at the expense of the others.
+        lower_share = 1 / 2
     full_width = min(factor * sqrt(deviation**2 + 2 * move**2), max_width)
     margin = max(full_width - width, 0) / 2
     return Window(round(width * lower_share + margin), round(width * (1 - lower_share) + margin))

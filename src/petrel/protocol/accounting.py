@@ -1,5 +1,6 @@
 """The privacy loss of one site's value for one cell, in zero-concentrated differential privacy.
 
+In a task with classes, one prediction changes every cell of its image, so it is charged for all.
 Losses add over passes and versions; docs/privacy.md has the derivation. Each manifest carries the
 ledger, so a site can compute the report without the server's packages.
 """
@@ -170,7 +171,7 @@ def compute_epsilon(rho: float, delta: float) -> float:
 
 def _compute_pass_rho(settings: AggregationSettings, precision: int, vote_count: int) -> float:
     sensitivity = noise_schedule.compute_sensitivity(settings, precision, vote_count)
-    return (sensitivity / noise_schedule.SIGMA) ** 2 / 2
+    return settings.cells_per_prediction * (sensitivity / noise_schedule.SIGMA) ** 2 / 2
 
 
 def _get_name(name: str, vote_count: int) -> str:

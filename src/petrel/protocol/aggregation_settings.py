@@ -1,9 +1,9 @@
 """The constants of the combining rule: the `aggregation.*` settings."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 MAX_SAMPLE_IMAGE_COUNT = 16384
 
@@ -30,3 +30,17 @@ class AggregationSettings(msgspec.Struct, frozen=True):
     """Run the collusion scan after each publication, and before version 1."""
     exclusion_round_count: Annotated[int, Meta(ge=1, le=10_000)] = 24
     """Number of rounds for which the collusion scan excludes a site from a finding."""
+
+    # Fixed when the task is created (`label_types.py`). No encoding has an unset field, so these
+    # do not affect a multi-label task's noise keys and documents.
+    label_type: Literal["categorical", "ordinal"] | UnsetType = UNSET
+    class_count: Annotated[int, Meta(ge=2)] | UnsetType = UNSET
+
+    @property
+    def has_classes(self) -> bool:
+        return self.label_type is not UNSET
+
+    @property
+    def cells_per_prediction(self) -> int:
+        """The number of cells that one of a site's predictions can change."""
+        return 1 if self.class_count is UNSET else self.class_count

@@ -13,6 +13,7 @@ from msgspec import inspect
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.label_types import LABEL_SETTINGS
 from petrel.protocol.tasks import DEFAULT_TASK
 
 MAX_DURATION_SECONDS = 366 * 86400
@@ -89,7 +90,7 @@ def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Setti
     known_names = flatten_settings(settings).keys()
     sections = msgspec.to_builtins(settings)
     for name, value in overrides.items():
-        if name not in known_names:
+        if name not in known_names and name not in LABEL_SETTINGS:
             raise ApiError(
                 ErrorCode.INVALID_SETTING,
                 f"unknown setting {name!r}; expected one of {', '.join(known_names)}",
@@ -143,6 +144,13 @@ def apply_new_values(settings: Settings, overrides: Mapping[str, Any]) -> Settin
     """Like `override_settings`, for an operator's values, which must be in NEW_VALUE_RANGES."""
     result = override_settings(settings, overrides)
     values = flatten_settings(result)
+    for name in LABEL_SETTINGS:
+        if values.get(name) != flatten_settings(settings).get(name):
+            raise ApiError(
+                ErrorCode.INVALID_SETTING,
+                f"invalid setting: {name} is fixed when a task is created, by its --label-type "
+                "and its proxy set",
+            )
     for name, value in overrides.items():
         if type(values[name]) is int and re.fullmatch(r"\d{1,3}\.000", str(value)):
             raise ApiError(

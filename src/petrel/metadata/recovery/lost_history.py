@@ -17,6 +17,7 @@ from petrel.metadata.recovery import high_water_marks
 from petrel.metadata.recovery.privacy_spending import SpendingBound, bound_spending
 from petrel.protocol.accounting import get_reserved_rho
 from petrel.protocol.errors import ConflictError
+from petrel.protocol.label_types import LABEL_SETTINGS
 from petrel.protocol.messages import Manifest
 from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
 from petrel.protocol.recovery.forks import Fork, ForkAssumptions, HighWaterMarks, LostHistory
@@ -161,7 +162,8 @@ def revise_rho(lost: LostHistory, manifest: Manifest) -> float:
     If that spent privacy faster than was assumed, so may all versions until the recovery have.
     """
     rho = manifest.privacy.cumulative_rho - lost.common_rho
-    assumed = override_settings(Settings(), lost.assumed_settings)
+    fixed = {n: value for n, value in manifest.privacy_settings.items() if n in LABEL_SETTINGS}
+    assumed = override_settings(Settings(), lost.assumed_settings | fixed)
     seen = override_settings(assumed, select_spending_settings(manifest.privacy_settings))
     if lost.assumed_settings and (
         seen.aggregation.noise_sigma_logits < assumed.aggregation.noise_sigma_logits

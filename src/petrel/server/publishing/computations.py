@@ -3,14 +3,16 @@
 from dataclasses import dataclass, replace
 
 from petrel import aggregation
-from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.aggregation import AggregationSettings, RoundInputs, SiteStatistics
 from petrel.aggregation.collusion_scan import first_releases
+from petrel.aggregation.distributions import project_state
 from petrel.aggregation.state import State
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.protocol.vote_formats import MigratedFourBitFormat, VoteFormat
 from petrel.protocol.votes import Rows
 from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.capped_votes import withhold_capped_cells
+from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
 
 
 @dataclass(frozen=True)
@@ -79,3 +81,8 @@ def combine_findings(
         inputs, statistics = inputs.select_findings(findings), statistics.select_findings(findings)
         state = withhold_capped_cells(inputs, statistics, votes, levels, parent, state)
     return state
+
+
+def encode_shard(state: State, parent_state: State, settings: AggregationSettings) -> TeacherSlice:
+    """The states have every finding, which the projection of a row needs."""
+    return encode_slice(project_state(state, settings), parent_state)

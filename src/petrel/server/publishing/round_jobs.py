@@ -49,7 +49,7 @@ from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.slice_delivery import forward_slice, send_slice
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
-from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
+from petrel.server.publishing.teacher_slices import TeacherSlice
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 
@@ -225,7 +225,9 @@ class RoundJobs:
         parts = await workspace.run_on_tile(
             shard_index, computations.combine_findings, shared, images.start, cells
         )
-        return await workspace.tiles.pool.run_job(encode_slice, np.hstack(parts), cells)
+        return await workspace.tiles.pool.run_job(
+            computations.encode_shard, np.hstack(parts), cells, workspace.closed.inputs.settings
+        )
 
     async def _load_shard_inputs(
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int

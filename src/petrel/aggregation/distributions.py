@@ -1,0 +1,69 @@
+"""Makes each image's labels a distribution over the classes of a categorical or ordinal task.
+
+It reads only the noisy state, so it costs no privacy. It changes no center and no flag that a
+later round's votes depend on, and it is idempotent. All arithmetic is integer.
+journal/label-types.md has the alternatives.
+"""
+
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.state import State, Tier, get_cell_codes, get_tiers, replace_labels
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.codes import MAX_CODE, get_decoding_table
+
+PROBABILITY_ONE = 2**24
+"""Every float16 probability is a multiple of its inverse."""
+
+
+def project_state(state: State, settings: AggregationSettings) -> State:
+    """Give each row of `state` [image, class] its lowest tier, and labels that sum to 1.
+
+    The state of a multi-label task is returned unchanged.
+    """
+    if not settings.has_classes:
+        return state
+    if state.shape[1] != settings.class_count:
+        raise ValueError(f"state has {state.shape[1]} columns; expected {settings.class_count}")
+    tiers = np.maximum(get_tiers(state).min(axis=1, keepdims=True), Tier.WITHHELD.value)
+    codes = get_cell_codes(state)
+    return replace_labels(
+        state, np.where(tiers > Tier.WITHHELD, project_codes(codes), codes), tiers
+    )
+
+
+def project_codes(codes: Integers) -> Integers:
+    """Shift the logits of each row equally, until its probabilities sum to 1 within 0.01.
+
+    That is the closest distribution by the columns' Bernoulli divergences. A shift counts in
+    1 / class_count codes, so that each increment raises only one column, by one code.
+    """
+    probabilities, class_count = _get_probability_table(), codes.shape[1]
+    tolerance = np.diff(probabilities).max() // 2 + 1
+    columns = np.ascontiguousarray(codes.T)
+    phases = np.arange(class_count, dtype=np.int32)[::-1, None]
+
+    def shift_codes(shifts: Integers) -> Integers:
+        return np.asarray((columns + (shifts + phases) // class_count).clip(0, MAX_CODE))
+
+    def compute_excesses(shifts: Integers) -> NDArray[np.int64]:
+        return np.asarray(probabilities.take(shift_codes(shifts)).sum(axis=0) - PROBABILITY_ONE)
+
+    # Bisect for the largest shift whose sum is below 1.
+    bit_count = (MAX_CODE * class_count).bit_length()
+    shifts = np.full(len(codes), -(1 << bit_count), np.int32)
+    for bit in range(bit_count, -1, -1):
+        shifts += (compute_excesses(shifts + (1 << bit)) < 0) * np.int32(1 << bit)
+    shifts += compute_excesses(shifts + 1) < -compute_excesses(shifts)
+    # A row that is estimated from published labels must publish them again.
+    shifts *= np.abs(compute_excesses(0 * shifts)) > tolerance
+    return shift_codes(shifts).T
+
+
+@cache
+def _get_probability_table() -> NDArray[np.int64]:
+    probabilities = get_decoding_table()[: MAX_CODE + 1].astype(np.float64)
+    return (probabilities * PROBABILITY_ONE).astype(np.int64)
