@@ -10,6 +10,7 @@ from PIL import Image
 from pydicom.uid import SecondaryCaptureImageStorage, generate_uid
 
 FINDINGS = ["Edema", "Pleural Effusion", "Mass"]
+CLASSES = ["none", "mild", "severe"]
 SIDE_LENGTH = 16
 
 
@@ -70,6 +71,20 @@ def write_images(directory, image_count, seed, suffixes=("png",)):
             content = encode_image(pixels, "PNG" if name.endswith("png") else "JPEG")
         (directory / name).write_bytes(content)
     return names, labels[:, : len(FINDINGS)]
+
+
+def write_class_images(directory, image_count, seed, label_type):
+    """Return the file names and the classes: a bright quadrant's index, or the brightness."""
+    generator = np.random.default_rng(seed)
+    classes = generator.integers(0, len(CLASSES), image_count)
+    names = [f"{seed}-{index:04d}.png" for index in range(image_count)]
+    directory.mkdir(parents=True, exist_ok=True)
+    for name, index in zip(names, classes, strict=True):
+        levels = np.full(4, index / 2) if label_type == "ordinal" else np.eye(4)[index]
+        blocks = generator.normal(np.kron(levels.reshape(2, 2), np.full((2, 2), 60)) + 100, 25)
+        pixels = np.kron(blocks, np.ones((4, 4))).clip(0, 255).astype(np.uint8)
+        (directory / name).write_bytes(encode_image(pixels))
+    return names, classes
 
 
 def write_table(path, header, rows):

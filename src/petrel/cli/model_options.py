@@ -71,7 +71,8 @@ def pass_model_options(command: Command) -> Command:
         "labels_path",
         type=LocalPath(exists=True, dir_okay=False),
         help="The private images: a table path,FINDING,... with 1, 0, -1 or empty cells, and "
-        "optionally patient_id. Without it, the site distills but does not vote.",
+        "optionally patient_id. A task with classes also reads path,label with their names. "
+        "Without it, the site distills but does not vote.",
     )
     @pass_column_options
     @click.option(
@@ -137,7 +138,8 @@ def create_builtin_learner(
         read_label_table, options.labels_path, options=options.column_options
     )
     with suppress(TransportError, ProblemError):
-        table = read_labels(client.get_proxy_set().findings)
+        proxy_set = client.get_proxy_set()
+        table = read_labels(proxy_set.findings, has_classes=proxy_set.has_classes)
         if table.unmapped_column_problem and is_new:
             raise TableError(f"{options.labels_path}: {table.unmapped_column_problem}")
         labels = table.labels[~select_validation_rows(table.patient_ids)]

@@ -22,6 +22,7 @@ from petrel.client.network.download import download_file
 from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
 from petrel.protocol.errors import VerificationError
+from petrel.protocol.label_types import MULTILABEL, LabelType
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
 
@@ -53,10 +54,17 @@ class ProxySet:
     image_id_file: bytes = field(default=b"", repr=False)
     number: int = 0
     """Counts the cluster's sets from 0."""
+    label_type: LabelType = MULTILABEL
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy has its own `image_ids`, in the original order."""
-        return ProxySet, (self.id, self.image_count, self.findings, self.image_id_file, self.number)
+        fields = self.id, self.image_count, self.findings, self.image_id_file, self.number
+        return ProxySet, (*fields, self.label_type)
+
+    @property
+    def has_classes(self) -> bool:
+        """Whether `findings` are exclusive classes, so that each image's values sum to 1."""
+        return self.label_type != MULTILABEL
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -155,7 +163,7 @@ def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirecto
     path = state.get_proxy_set_path(info.id)
     content = state.read_cache(path)
     if content is not None and compute_proxy_set_id(content, info.findings) == info.id:
-        return ProxySet(info.id, info.image_count, info.findings, content, info.number)
+        return _create_proxy_set(info, content)
     proxy_set = download_proxy_set(info, transport)
     state.write_cache(path, proxy_set.image_id_file)
     return proxy_set
@@ -167,4 +175,8 @@ def download_proxy_set(info: ProxySetInfo, transport: Transport) -> ProxySet:
     content = download_file(transport, f"/v1/proxy-sets/{info.id}/image-ids", max_size)
     if compute_proxy_set_id(content, info.findings) != info.id:
         raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
-    return ProxySet(info.id, info.image_count, info.findings, content, info.number)
+    return _create_proxy_set(info, content)
+
+
+def _create_proxy_set(info: ProxySetInfo, content: bytes) -> ProxySet:
+    return ProxySet(info.id, info.image_count, info.findings, content, info.number, info.label_type)

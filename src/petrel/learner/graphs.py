@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from onnx import TensorProto, helper, numpy_helper
 
 from petrel.learner import ModelError
+from petrel.learner.class_heads import build_class_weights
 from petrel.learner.sources import (
     CONFIG_NAME,
     PREPROCESSOR_NAME,
@@ -20,6 +21,7 @@ from petrel.learner.sources import (
     ModelConfig,
     Preprocessing,
 )
+from petrel.protocol.label_types import MULTILABEL, LabelType
 
 INPUT_NAME = "pixels"
 """float32 [batch, 3, height, width]: RGB in [0, 1]."""
@@ -124,7 +126,9 @@ def _build_output_graph(source: onnx.ValueInfoProto, activation: Activation | No
     return builder.graph
 
 
-def serialize_head(head: NDArray[Any], findings: Sequence[str]) -> tuple[bytes, bytes]:
+def serialize_head(
+    head: NDArray[Any], findings: Sequence[str], label_type: LabelType = MULTILABEL
+) -> tuple[bytes, bytes]:
     """Return the bytes to write before and after a standardized backbone, to add `head` to it.
 
     `head` is [embedding + 1, finding]. Protobuf merges concatenated messages and appends their
@@ -134,9 +138,15 @@ def serialize_head(head: NDArray[Any], findings: Sequence[str]) -> tuple[bytes, 
     prefix.graph.output.append(_describe_tensor(PROBABILITIES_NAME, [len(findings)]))
     builder, weights = GraphBuilder("head"), np.nan_to_num(head).astype(np.float32)
     logits = builder.add_node("Gemm", EMBEDDINGS_NAME, weights[:-1], weights[-1])
+    is_missing = np.isnan(head[-1])
+    if label_type == MULTILABEL:
+        probabilities = builder.add_node("Sigmoid", logits)
+    else:
+        probabilities = _add_distributions(builder, logits, len(findings), label_type)
+        is_missing[:] = is_missing.all()
     # A finding without a head gets NaN, which not every Sigmoid kernel would preserve.
-    offsets = np.where(np.isnan(head[-1]), np.float32(np.nan), np.float32(0))
-    builder.add_node("Add", builder.add_node("Sigmoid", logits), offsets, output=PROBABILITIES_NAME)
+    offsets = np.where(is_missing, np.float32(np.nan), np.float32(0))
+    builder.add_node("Add", probabilities, offsets, output=PROBABILITIES_NAME)
     suffix.graph.CopyFrom(builder.graph)
     files = {
         CONFIG_NAME: ModelConfig(dict(enumerate(findings))),
@@ -144,6 +154,20 @@ def serialize_head(head: NDArray[Any], findings: Sequence[str]) -> tuple[bytes, 
     }
     helper.set_model_props(suffix, {k: msgspec.json.encode(v).decode() for k, v in files.items()})
     return prefix.SerializeToString(), suffix.SerializeToString()
+
+
+def _add_distributions(
+    builder: GraphBuilder, logits: str, class_count: int, label_type: LabelType
+) -> str:
+    """Add the equivalent of `class_heads.compute_distributions`."""
+    log_weights, logit_weights = build_class_weights(class_count, label_type)
+    losses = builder.add_node("Softplus", builder.add_node("Neg", logits))
+    scores = builder.add_node(
+        "Sub",
+        builder.add_node("MatMul", logits, logit_weights),
+        builder.add_node("MatMul", losses, log_weights),
+    )
+    return builder.add_node("Softmax", scores)
 
 
 def _describe_tensor(name: str, shape: Sequence[int | None]) -> onnx.ValueInfoProto:

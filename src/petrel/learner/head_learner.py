@@ -16,6 +16,7 @@ from petrel.client.images.files import ImageFile
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
+from petrel.learner.class_heads import compute_distributions, create_trainer, encode_head_codes
 from petrel.learner.conversion import compute_model_digest, load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
@@ -24,6 +25,7 @@ from petrel.learner.proxy_features import ProxyFeatures
 from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teacher_head
 from petrel.learner.sources import ModelSource
 from petrel.learner.validation import compute_resampled_aurocs, select_validation_rows
+from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
 
 logger = logging.getLogger(__name__)
@@ -41,6 +43,7 @@ class TrainingData:
     findings: list[str]
     proxy: ProxyFeatures
     trainer: HeadTrainer
+    is_voted: Matrix
     validation: PrivateImages
 
 
@@ -52,11 +55,11 @@ class HeadLearner:
         source: ModelSource,
         cache_directory: Path,
         proxy_images: ProxyImages,
-        read_labels: Callable[[list[str]], LabelTable],
+        read_labels: Callable[..., LabelTable],
         get_proxy_set: Callable[[], ProxySet],
         min_class_count: int = 1,
     ) -> None:
-        """`read_labels` receives the findings. Raises ModelError."""
+        """`read_labels` receives the findings, and `has_classes` by name. Raises ModelError."""
         self.cache = OutputCache(load_model(source, cache_directory))
         self._source = source
         self._proxy_images = proxy_images
@@ -69,12 +72,15 @@ class HeadLearner:
     def predict(self, proxy_set: ProxySet) -> Matrix:
         data = self._update_data(proxy_set)
         head = data.trainer.fit_upload_head(self._get_teacher_head(data))
-        return data.proxy.compute_probabilities(head)
+        probabilities = data.proxy.compute_probabilities(head)
+        probabilities[:, ~data.is_voted] = np.nan
+        return probabilities
 
     def distill(self, teacher: Teacher) -> None:
         """A finding that `teacher` withholds keeps its fit of the last teacher that had it."""
         data = self._update_data(teacher.proxy_set)
-        head = fit_teacher_head(data.proxy.features, teacher.codes)
+        codes = encode_head_codes(teacher.codes, data.proxy.label_type)
+        head = fit_teacher_head(data.proxy.features, codes)
         self._heads = _fit_heads(data, np.where(np.isnan(head), self._get_teacher_head(data), head))
 
     def evaluate(self) -> Evaluation:
@@ -84,6 +90,8 @@ class HeadLearner:
             data.validation,
         )
         scores = images.values @ head[:-1].astype(np.float32)
+        if data.proxy.label_type != MULTILABEL:
+            scores = compute_distributions(scores + head[-1], data.proxy.label_type)
         aurocs = compute_resampled_aurocs(scores, images.labels, images.patient_ids).tolist()
         return Evaluation(aurocs[0], aurocs[1:])
 
@@ -123,7 +131,7 @@ class HeadLearner:
         return self._data
 
     def _load_data(self, proxy_set: ProxySet) -> TrainingData:
-        table = self._read_labels(proxy_set.findings)
+        table = self._read_labels(proxy_set.findings, has_classes=proxy_set.has_classes)
         if table.unmapped_column_problem:
             logger.warning("In the labels, %s.", table.unmapped_column_problem)
         is_validation = select_validation_rows(table.patient_ids)
@@ -131,18 +139,22 @@ class HeadLearner:
         proxy = ProxyFeatures(proxy_set, self._proxy_images, self.cache)
         project_embeddings = proxy.projection.project_embeddings
         training = self._load_private_images(table, ~is_validation, project_embeddings)
-        trainer = HeadTrainer(
-            training.values, training.labels, proxy.sample_features, self._min_class_count
+        trainer, is_voted = create_trainer(
+            training.values,
+            training.labels,
+            proxy.sample_features,
+            self._min_class_count,
+            proxy_set.label_type,
         )
         if table.paths:
             counts = len(training.labels), len(validation.labels), len(set(validation.patient_ids))
             logger.info("Training on %d images, and validating on %d of %d patients.", *counts)
-            if findings := list(compress(proxy_set.findings, ~trainer.has_enough_labels)):
+            if findings := list(compress(proxy_set.findings, ~is_voted)):
                 logger.warning(
                     "Abstaining on %s: a vote needs %d training labels, with %d of each class.",
                     *(format_names(findings), MIN_LABEL_COUNT, self._min_class_count),
                 )
-        return TrainingData(proxy_set.findings, proxy, trainer, validation)
+        return TrainingData(proxy_set.findings, proxy, trainer, is_voted, validation)
 
     def _load_private_images(
         self, table: LabelTable, is_selected: Matrix, convert_block: Callable[[Matrix], Matrix]
@@ -158,4 +170,5 @@ class HeadLearner:
 
 def _fit_heads(data: TrainingData, teacher_head: Matrix) -> Heads:
     heads = teacher_head, data.trainer.fit_deployed_head(teacher_head)
-    return Heads(data.findings, *map(data.proxy.projection.expand_head, heads))
+    teacher_head, deployed_head = map(data.proxy.projection.expand_head, heads)
+    return Heads(data.findings, teacher_head, deployed_head, data.proxy.label_type)

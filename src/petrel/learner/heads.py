@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +11,7 @@ from petrel.learner import ModelError
 from petrel.learner.graphs import serialize_head
 from petrel.learner.inference import MODEL_FILE_NAME
 from petrel.learner.recipe import Matrix
+from petrel.protocol.label_types import MULTILABEL, LabelType
 
 HEADS_FILE_NAME = "heads.npz"
 
@@ -22,6 +23,7 @@ class Heads:
     findings: list[str]
     teacher_head: Matrix
     deployed_head: Matrix
+    label_type: LabelType = MULTILABEL
 
     def select_findings(self, findings: Sequence[str]) -> "Heads":
         """An added finding gets columns of NaN."""
@@ -30,12 +32,12 @@ class Heads:
             np.where(np.less(columns, 0), np.nan, head[:, columns])
             for head in (self.teacher_head, self.deployed_head)
         )
-        return Heads(list(findings), teacher_head, deployed_head)
+        return Heads(list(findings), teacher_head, deployed_head, self.label_type)
 
 
 def save_heads(heads: Heads, directory: Path, backbone_path: Path, backbone_digest: str) -> None:
     np.savez(directory / HEADS_FILE_NAME, backbone_digest=backbone_digest, **vars(heads))
-    prefix, suffix = serialize_head(heads.deployed_head, heads.findings)
+    prefix, suffix = serialize_head(heads.deployed_head, heads.findings, heads.label_type)
     with backbone_path.open("rb") as backbone, (directory / MODEL_FILE_NAME).open("wb") as file:
         file.write(prefix)
         shutil.copyfileobj(backbone, file)
@@ -49,4 +51,7 @@ def load_heads(directory: Path, backbone_digest: str) -> Heads:
                 f"{directory} was trained with another backbone or preprocessing; pass its "
                 "--model, or start again with another --agent-directory"
             )
-        return Heads(arrays["findings"].tolist(), arrays["teacher_head"], arrays["deployed_head"])
+        heads = Heads(arrays["findings"].tolist(), arrays["teacher_head"], arrays["deployed_head"])
+        if "label_type" in arrays:  # Checkpoints of release 0.4.0 lack it.
+            heads = replace(heads, label_type=arrays["label_type"].item())
+        return heads

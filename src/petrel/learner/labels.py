@@ -9,6 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.protocol.names import normalize_name
+from petrel.tables.class_labels import (
+    CLASS_COLUMN_NAMES,
+    complete_class_labels,
+    expand_class_column,
+)
 from petrel.tables.columns import (
     Selection,
     describe_unmapped_columns,
@@ -40,17 +45,22 @@ class LabelTable:
 
 
 def read_label_table(
-    path: Path | None, findings: Sequence[str], options: ColumnOptions
+    path: Path | None, findings: Sequence[str], options: ColumnOptions, has_classes: bool = False
 ) -> LabelTable:
     """A relative path in the table starts at the table's directory. Raises TableError."""
     if path is None:
         return LabelTable([], [], np.zeros((0, len(findings)), np.float32), None)
-    schema = TableSchema(PATH_NAMES, findings)
+    schema = TableSchema(PATH_NAMES, [*findings, *CLASS_COLUMN_NAMES] if has_classes else findings)
     with prefix_errors(path):
         table = read_table(path, schema, options, MAX_FILE_SIZE)
         selection = select_columns(table, schema, options, _refuse_missing_path_column)
         patient_ids = _pop_patient_ids(selection)
+        if has_classes:
+            uncertain_words = [*UNCERTAIN_WORDS, str(UNCERTAIN_LABEL), str(float(UNCERTAIN_LABEL))]
+            selection = expand_class_column(selection, findings, uncertain_words)
         labels, problem = _read_labels(selection, findings)
+        if has_classes:
+            labels = complete_class_labels(labels, selection.table.describe_row)
         cells = selection.table.get_text(selection.id_column).to_pylist()
     # A table that was written on Windows has backslashes.
     paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]

@@ -6,8 +6,10 @@ from scipy.special import expit
 from petrel.client.images.directory import ProxyImages
 from petrel.client.proxy_set import ProxySet
 from petrel.learner.cache import OutputCache
+from petrel.learner.class_heads import compute_distributions
 from petrel.learner.outputs import load_all_outputs
 from petrel.learner.recipe import Matrix, fit_projection, iterate_blocks, sample_rows
+from petrel.protocol.label_types import MULTILABEL
 
 
 class ProxyFeatures:
@@ -15,7 +17,7 @@ class ProxyFeatures:
 
     def __init__(self, proxy_set: ProxySet, images: ProxyImages, cache: OutputCache) -> None:
         self._proxy_set_id, self._index_sha256 = proxy_set.id, images.index_sha256
-        self._images, self._cache = images, cache
+        self._images, self._cache, self.label_type = images, cache, proxy_set.label_type
         image_ids, rows = proxy_set.image_ids, sample_rows(proxy_set.image_count)
         sample = load_all_outputs(cache, images.list_files([image_ids[i] for i in rows]), len(rows))
         sample.require_readable_file("proxy")
@@ -41,6 +43,10 @@ class ProxyFeatures:
         weights = head.astype(np.float32)
         probabilities = np.empty((len(self.features), head.shape[1]), np.float16)
         for rows in iterate_blocks(len(self.features)):
-            probabilities[rows] = expit(self.features[rows] @ weights)
+            logits = self.features[rows] @ weights
+            if self.label_type == MULTILABEL:
+                probabilities[rows] = expit(logits)
+            else:
+                probabilities[rows] = compute_distributions(logits, self.label_type)
         probabilities[~self._is_readable] = np.nan
         return probabilities

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from petrel.protocol.label_types import MULTILABEL, LabelType
 from petrel.protocol.tasks import DEFAULT_TASK
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
@@ -39,6 +40,7 @@ class ProxySetInfo(msgspec.Struct, frozen=True):
     number: int = 0
     first_round: int = 1
     successor: str | None = None
+    label_type: LabelType = MULTILABEL
 
 
 class RoundInfo(msgspec.Struct, frozen=True, omit_defaults=True):

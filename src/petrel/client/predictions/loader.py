@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from petrel.client.errors import ArrayOrderError, PredictionError
 from petrel.client.paths import parse_path
+from petrel.client.predictions.distributions import check_distributions, check_input_scale
 from petrel.client.predictions.files import PositionalColumns, read_file
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
@@ -97,6 +98,7 @@ def load_predictions(
     Raises PredictionError, which names the row, the column and the remedy.
     """
     options = options or ReadOptions()
+    check_input_scale(options, proxy_set)
     is_path = isinstance(source, str | os.PathLike)
     try:
         source = parse_path(source, "predictions") if is_path else source
@@ -137,6 +139,7 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
         raise PredictionError(
             "every value is empty or NaN; to abstain on everything, pass --allow-partial"
         )
+    check_distributions(predictions.probabilities, proxy_set)
     return predictions
 
 

@@ -69,11 +69,13 @@ def match_table(
     proxy_set: ProxySet,
     options: ColumnOptions,
     parse_column: Callable[[SourceTable, int], NDArray[Any]],
+    convert_selection: Callable[[Selection], Selection] | None = None,
 ) -> MatchedTable:
     _check_orientation(table, proxy_set)
     image_index = ImageIndex(proxy_set.image_id_file)
     find_id_column = partial(_find_id_column, proxy_set, image_index)
     selection = select_columns(table, build_schema(proxy_set), options, find_id_column)
+    selection = convert_selection(selection) if convert_selection else selection
     finding_indices, other_columns = map_findings(selection, proxy_set.findings)
     if options.id_column is None:
         _check_id_column(selection, other_columns, image_index)

@@ -38,7 +38,7 @@ def build_report(
     findings = predictions.proxy_set.findings
     rows = _sample_images(predictions.probabilities)
     sample = predictions.probabilities.take(rows, axis=1)
-    diagnosis = diagnose_values(sample, findings)
+    diagnosis = diagnose_values(sample, findings, predictions.proxy_set.has_classes)
     if teacher is not None and teacher.proxy_set.id != predictions.proxy_set.id:
         teacher = None
     results = compare_with_teacher(sample, teacher.codes[rows], findings) if teacher else []

@@ -23,7 +23,9 @@ class ValueDiagnosis:
     constant_findings: list[str] = field(default_factory=list)
 
 
-def diagnose_values(probabilities: Probabilities, findings: list[str]) -> ValueDiagnosis:
+def diagnose_values(
+    probabilities: Probabilities, findings: list[str], has_classes: bool = False
+) -> ValueDiagnosis:
     """`probabilities` is [finding, image]. No message quotes a score."""
     values = probabilities.astype(np.float32)
     is_scored = (~np.isnan(values)).sum(axis=1) >= MIN_IMAGE_COUNT
@@ -51,7 +53,8 @@ def diagnose_values(probabilities: Probabilities, findings: list[str]) -> ValueD
             "Every value is between 0.5 and 0.731, as after a sigmoid applied twice: check that "
             "the job applies none to probabilities, and passes no --input-scale logits for them."
         )
-    if len(values) > 1 and (np.abs(np.nansum(values, axis=0) - 1) < SUM_TOLERANCE).all():
+    may_be_softmax = len(values) > 1 and not has_classes
+    if may_be_softmax and (np.abs(np.nansum(values, axis=0) - 1) < SUM_TOLERANCE).all():
         warnings.append(SOFTMAX_MESSAGE)
     if not ((values > 0) & (values < 1)).any():
         warnings.append(

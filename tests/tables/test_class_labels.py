@@ -1,0 +1,92 @@
+"""Predictions, reference labels and private labels of tasks with classes."""
+
+import pickle
+
+import numpy as np
+import pytest
+
+from petrel.client.errors import PredictionError
+from petrel.client.predictions import ReadOptions, load_predictions
+from petrel.client.predictions.labels import read_reference_labels
+from petrel.client.predictions.validation import build_report
+from petrel.client.proxy_set import ProxySet
+from petrel.learner.labels import read_label_table
+from petrel.protocol.proxy_set import join_image_ids
+from petrel.tables.options import ColumnOptions, TableError
+
+CLASSES = ["none", "Mild", "very severe"]
+IMAGE_IDS = [f"{letter}.png" for letter in "abcdef"]
+UNKNOWN = [np.nan] * 3
+IDENTITY = np.eye(3).tolist()
+
+
+def create_proxy_set(classes=CLASSES):
+    return ProxySet("id", len(IMAGE_IDS), classes, join_image_ids(IMAGE_IDS), label_type="ordinal")
+
+
+@pytest.fixture(params=["reference", "private"])
+def read_labels(request, tmp_path):
+    def read_rows(header, rows, classes=CLASSES, **options):
+        path, options = tmp_path / "labels.csv", ColumnOptions(**options)
+        lines = [f"image_id,{header}", *map(",".join, zip(IMAGE_IDS, rows, strict=True))]
+        path.write_text("\n".join(lines) + "\n")
+        (tmp_path / IMAGE_IDS[0]).touch()
+        if request.param == "reference":
+            return read_reference_labels(path, create_proxy_set(classes), options)
+        return read_label_table(path, classes, options, has_classes=True).labels
+
+    return read_rows
+
+
+@pytest.mark.parametrize(
+    "header, rows, options",
+    [
+        ("label", ["none", "Mild", "very severe", "None", "", "NA"], {}),
+        ("Grade", ["NONE", " mild", "very_severe", "none", "", ""], {}),
+        ("x", ["none", "Mild", "very severe", "none", "", ""], {"columns": {"x": "label"}}),
+        ("class", ["0", "1.0", "2", "0.0", "", "nan"], {"classes": ["0", "1", "2"]}),
+        ("none,mild,very severe", ["1,0,0", ",yes,", "0,0,", "1,,0", ",,", "0,,"], {}),
+    ],
+)
+def test_each_form_of_a_table_gives_the_same_classes(read_labels, header, rows, options):
+    expected = [*IDENTITY, IDENTITY[0], UNKNOWN, UNKNOWN]
+    np.testing.assert_array_equal(read_labels(header, rows, **options), expected)
+
+
+@pytest.mark.parametrize(
+    "header, valid_row, row, message",
+    [
+        ("label", "Mild", "moderate", "line 7, column 'label': unknown class; expected one of"),
+        ("label", "Mild", "1", "unknown class"),
+        ("label,mild", "Mild,1", "Mild,1", "'label', 'mild' each state a class"),
+        ("label,grade", "Mild,Mild", "Mild,Mild", "each state a class"),
+        ("none,mild,very severe", "1,0,0", "1,1,0", "(line 7|'f.png'): .* exactly one must"),
+        ("none,mild,very severe", "1,0,0", "0,0,0", "exactly one must have the label 1"),
+    ],
+)
+def test_ambiguous_class_is_refused(read_labels, header, valid_row, row, message):
+    with pytest.raises(TableError, match=message):
+        read_labels(header, [*[valid_row] * 5, row])
+
+
+def test_distributions_are_valid_with_rounding_and_abstentions():
+    values = np.random.default_rng(0).dirichlet([1, 1, 1], len(IMAGE_IDS)).round(2)
+    proxy_set = pickle.loads(pickle.dumps(create_proxy_set()))
+    report = build_report(load_predictions(values, proxy_set), [], None)
+    assert (report.is_valid, report.warnings) == (True, [])
+
+    values[0], values[1:, 2] = np.nan, np.nan
+    assert load_predictions(values, proxy_set).list_abstained_findings() == ["very severe"]
+
+
+@pytest.mark.parametrize("row", [[1, 0.6, 0.1], [0.3, 0.3, 0.3], [0.7, 0.7, np.nan]])
+def test_predictions_that_are_no_distribution_are_refused(row):
+    values = np.array([*IDENTITY, row, row, IDENTITY[0]])
+    for source in (values, {"image_id": IMAGE_IDS, **dict(zip(CLASSES, values.T, strict=True))}):
+        with pytest.raises(PredictionError, match=r"2 of 6 images do not sum to 1, .* 'd.png'"):
+            load_predictions(source, create_proxy_set())
+
+
+def test_logits_are_refused_instead_of_passing_through_a_sigmoid():
+    with pytest.raises(PredictionError, match="input_scale cannot be 'logits'"):
+        load_predictions(np.zeros((6, 3)), create_proxy_set(), ReadOptions(input_scale="logits"))
