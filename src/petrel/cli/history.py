@@ -19,6 +19,7 @@ from petrel.protocol.names import resolve_names
 from petrel.protocol.operator.history import SiteHistory, TeacherAlert, VersionSummary
 
 SHOWN_OUTCOME_COUNT = 24
+CLASS_SCORE_FIELDS = {"Accuracy": "accuracy", "Grade error": "mean_grade_error"}
 
 
 @click.command("history")
@@ -40,7 +41,13 @@ def show_version_history(client: OperatorClient, count: int, finding: str | None
         history = replace(history, versions=versions)
     headers = ["Version", "Published", "Uploads", "Round s", "Publish s", "Coverage", "Change"]
     headers += ["Drift", "AUROC", "AP", "Epsilon", ""]
-    lines = [format_table(headers, map(_format_version, history.versions))]
+    rows = list(map(_format_version, history.versions))
+    for header, field in CLASS_SCORE_FIELDS.items():
+        scores = [_format_figure([getattr(version, field)], max) for version in history.versions]
+        if any(scores):
+            headers.insert(-2, header)
+            rows = [[*row[:-2], score, *row[-2:]] for row, score in zip(rows, scores, strict=True)]
+    lines = [format_table(headers, rows)]
     lines += map(format_alert, history.alerts)
     return history, "\n".join(lines)
 

@@ -77,8 +77,10 @@ def _report_own_loss(client: OperatorClient, delta: float) -> Output:
         for tier in report.tiers
     ]
     headers = ["Holds for", "One update", "First release", "All versions", "Best guess"]
+    class_count = client.get_settings().values.get("aggregation.class_count")
+    subject = f"one prediction of {class_count} classes" if class_count else "one value"
     text = (
-        f"Epsilon of one value at delta = {delta:g}, {scope}\n\n"
+        f"Epsilon of {subject} at delta = {delta:g}, {scope}\n\n"
         f"{format_table(headers, rows)}\n\n"
         "Best guess: how often a reader of all versions tells two values apart; 50% is chance.\n"
         f"{SCOPE}"
@@ -97,12 +99,13 @@ def describe_expected_privacy(settings: AggregationSettings, site_count: int) ->
         for tiers in zip(*columns, strict=True)
         if tiers[0].min_kept_votes <= site_count
     ]
+    subject = " (a score is a whole distribution)" if settings.has_classes else " and finding"
     headers = ["Versions published", *map(str, PROJECTED_VERSION_COUNTS)]
     return (
         f"Privacy: each label combines at least {settings.min_contributors} sites, and has noise "
         f"(noise_sigma_logits = {settings.noise_sigma_logits:g}).\n"
         "Suppose that someone knows all other scores, and guesses which of two scores a site\n"
-        "gave for one image and finding. A blind guess is right 50% of the time. With the\n"
+        f"gave for one image{subject}. A blind guess is right 50% of the time. With the\n"
         "published labels, it is right at most:\n\n"
         f"{format_table(headers, rows)}\n\n{SCOPE}"
     )

@@ -26,7 +26,8 @@ def reference_labels() -> None:
 def set_labels(client: OperatorClient, path: Path, column_options: ColumnOptions) -> Output:
     """Replace the labels from the next round. They stay secret from sites.
 
-    FILE is a table with the columns image_id,FINDING,... and the values 0, 1 or empty.
+    FILE is a table with the columns image_id,FINDING,... and the values 0, 1 or empty. A task with
+    classes also reads image_id,label with the names of the classes.
     """
     proxy_set = client.download_proxy_set()
     labels = read_reference_labels(path, proxy_set, column_options)

@@ -87,6 +87,8 @@ def simulate(
         credentials, cluster_key=cluster_key, retry_seconds=60, task=task
     ) as operator:
         proxy_set = operator.get_proxy_set()
+        if proxy_set.label_type != "multilabel":
+            raise click.UsageError(f"the task is {proxy_set.label_type}; expected a multilabel one")
         population = Population(
             population_name,
             site_count,

@@ -3,9 +3,10 @@
 import functools
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
+from msgspec.structs import replace
 
 from petrel.aggregation.network_size import (
     MIN_CONTRIBUTORS,
@@ -21,6 +22,7 @@ from petrel.cli.column_options import (
 )
 from petrel.cli.paths import LocalPath
 from petrel.metadata.access.enrolment import MAX_SITE_COUNT
+from petrel.protocol.label_types import MULTILABEL, LabelType, apply_label_type
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
 from petrel.protocol.settings import Settings, apply_new_values
 from petrel.provisioning import (
@@ -53,6 +55,14 @@ def pass_task_definition(command: Callable[..., None]) -> Callable[..., None]:
         type=LocalPath(exists=True, dir_okay=False),
         help="A table with the columns image_id,FINDING,... and one row per image.",
     )
+    @click.option(
+        "--label-type",
+        type=click.Choice(get_args(LabelType)),
+        default=MULTILABEL,
+        show_default=True,
+        help="The columns are independent findings, exclusive classes, or classes in ascending "
+        "order. It cannot change later.",
+    )
     @finding_names_option
     @irregular_ids_option
     @pass_column_options
@@ -71,6 +81,7 @@ def pass_task_definition(command: Callable[..., None]) -> Callable[..., None]:
         image_count: int | None,
         finding_count: int | None,
         proxy_set_path: Path | None,
+        label_type: LabelType,
         finding_names: tuple[str, ...],
         allow_irregular_ids: bool,
         column_options: ColumnOptions,
@@ -101,10 +112,11 @@ def pass_task_definition(command: Callable[..., None]) -> Callable[..., None]:
             proxy_set = proxy_sets.create_synthetic_proxy_set(
                 image_count or DEFAULT_IMAGE_COUNT, finding_count or DEFAULT_FINDING_COUNT
             )
+        aggregation = apply_label_type(settings.aggregation, label_type, len(proxy_set.findings))
         command(
             proxy_set=proxy_set,
             proxy_set_path=proxy_set_path,
-            settings=settings,
+            settings=replace(settings, aggregation=aggregation),
             site_count=site_count,
             **arguments,
         )

@@ -97,6 +97,14 @@ class ReferenceLabels:
         positions = np.flatnonzero(self.characters[index] != UNLABELLED)
         return positions, self.characters[index, positions] == POSITIVE
 
+    def check_exclusive_classes(self) -> None:
+        """Raise InvalidInputError if an image has several classes."""
+        if (is_invalid := (self.characters == POSITIVE).sum(axis=0) > 1).any():
+            raise InvalidInputError(
+                f"image {self.image_indices[is_invalid.argmax()]} has the label 1 for several "
+                "classes; the task's classes exclude each other"
+            )
+
     def check_fit(self, image_count: int, findings: list[str]) -> None:
         """Raise InvalidInputError unless the labels can be used with this proxy set."""
         if len(self.characters) != len(findings):

@@ -2,6 +2,7 @@
 
 from petrel.client.operator import OperatorClient
 from petrel.files.directories import create_directory
+from petrel.protocol.label_types import LABEL_SETTINGS, get_label_type
 from petrel.protocol.operator.tasks import FirstProxySet, NewTask, TaskDetails
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.settings import Settings, flatten_settings
@@ -23,6 +24,8 @@ def add_task(
         compute_proxy_set_id(image_id_file, findings), proxy_set.image_count, findings
     )
     overrides = dict(flatten_settings(settings).items() - flatten_settings(Settings()).items())
+    overrides = {name: value for name, value in overrides.items() if name not in LABEL_SETTINGS}
+    label_type = get_label_type(settings.aggregation)
     with lock_cluster_directory(cluster_path), client.connect_to_task(DEFAULT_TASK) as default:
         if task_path.exists() and all(task.name != name for task in client.list_tasks()):
             raise ConfigError(
@@ -32,7 +35,7 @@ def add_task(
         generation = None
         if successors := default.list_key_generations()[1:]:
             generation = key_files.endorse_for_task(cluster_path, successors[-1], 1, name)
-        task = client.add_task(NewTask(name, first, overrides, generation))
+        task = client.add_task(NewTask(name, first, overrides, generation, label_type))
         try:
             create_directory(task_path)
         except OSError as error:

@@ -55,6 +55,12 @@ class SuccessorPlanner:
         """Raises ApiError, also for a set that would break a promise."""
         earlier_sets = self.proxy_sets.list_sets()
         newest, current = earlier_sets[-1], earlier_sets[open_round.proxy_set_number]
+        if settings.has_classes and findings != current.findings:
+            raise ConflictError(
+                f"the classes of this {settings.label_type} task cannot change, because every "
+                f"label depends on all of them; expected {', '.join(current.findings)}, in that "
+                "order. For other classes, run `petrel task add`"
+            )
         finding_keys = _assign_finding_keys(
             self.proxy_sets.list_findings_by_key(), current, findings
         )

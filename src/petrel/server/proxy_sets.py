@@ -19,8 +19,9 @@ from petrel.metadata.proxy_sets.updates import (
     replace_lost_files,
 )
 from petrel.metadata.records import ProxySet
-from petrel.metadata.rounds.queries import get_newest_round
+from petrel.metadata.rounds.queries import get_newest_round, get_settings
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.label_types import get_label_type
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import (
     CellMapping,
@@ -124,6 +125,7 @@ class ProxySets:
             proxy_set.number,
             proxy_set.first_round,
             None if newest_id == proxy_set.id else newest_id,
+            get_label_type(get_settings(self._store.snapshot).aggregation),
         )
 
     async def read_image_keys(self, proxy_set: ProxySet) -> Indices:

@@ -47,6 +47,7 @@ class LocalCluster:
         python: str | Path = sys.executable,
         spare_node_count: int = 0,
         regions: Sequence[str] = (),
+        label_type: str | None = None,
     ) -> None:
         """`proxy_set_path` replaces the synthetic set; `python` runs `cluster init` and nodes.
 
@@ -59,6 +60,8 @@ class LocalCluster:
         options = [f"--nodes={node_count}", f"--base-port={self.base_port}"]
         if regions:
             options.append(f"--regions={','.join(regions)}")
+        if label_type:
+            options.append(f"--label-type={label_type}")
         if proxy_set_path:
             options.append(f"--proxy-set={proxy_set_path}")
         else:

@@ -20,7 +20,7 @@ from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.cluster.task_views import list_task_names, list_task_transactions
 from petrel.metadata.proxy_sets.scored_sets import find_round_set_number, record_scored_set
 from petrel.metadata.records import Principal, Round, Site
-from petrel.metadata.rounds.queries import get_newest_round
+from petrel.metadata.rounds.queries import get_newest_round, get_settings
 from petrel.protocol.errors import (
     ApiError,
     ConflictError,
@@ -342,7 +342,13 @@ def _parse_roster(
                 ErrorCode.INVALID_VALUE,
                 f"unknown finding {finding[:80]!r}; expected one of {', '.join(findings)}",
             )
-    return sorted({indices[finding.casefold()] for finding in approved})
+    roster = sorted({indices[finding.casefold()] for finding in approved})
+    if 0 < len(roster) < len(findings) and get_settings(snapshot).aggregation.has_classes:
+        raise InvalidInputError(
+            f"the roster has {len(roster)} of the task's {len(findings)} classes; a site votes on "
+            "a whole distribution, so approve it for all classes or for none"
+        )
+    return roster
 
 
 def _check_first_round(snapshot: Snapshot, first_round: int) -> None:

@@ -15,6 +15,7 @@ from petrel.metadata.rounds import transitions
 from petrel.metadata.rounds.queries import RoundRule, get_expected_sites, get_newest_round
 from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from petrel.protocol.label_types import LABEL_SETTINGS, apply_label_type
 from petrel.protocol.operator.access import KeyGeneration
 from petrel.protocol.operator.tasks import NewTask, TaskDetails
 from petrel.protocol.settings import (
@@ -32,6 +33,9 @@ def add_task(
     """Create the task without sites, and open its round 1. Idempotent. Raises ApiError."""
     name, task = check_task_name(request.name), records.Task(request.proxy_set)
     settings, view = apply_new_values(Settings(), request.settings), transaction.select_task(name)
+    finding_count = len(request.proxy_set.findings)
+    aggregation = apply_label_type(settings.aggregation, request.label_type, finding_count)
+    settings = replace(settings, aggregation=aggregation)
     check_task_settings(name, settings)
     stored = transaction.get(records.TASKS, name)
     if stored == task and view.get(records.SETTINGS) == settings:
@@ -51,7 +55,7 @@ def add_task(
     values = flatten_settings(settings)
     details = {
         "proxy_set": request.proxy_set.id,
-        "settings": {n: values[n] for n in request.settings},
+        "settings": {n: values[n] for n in (*request.settings, *LABEL_SETTINGS) if n in values},
     }
     record_action(transaction, now, actor, "task.add", task=name, **details)
 

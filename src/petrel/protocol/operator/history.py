@@ -45,6 +45,8 @@ class VersionSummary(Struct, frozen=True):
 
     `round_seconds` is from the start of the window to the close, and `publication_seconds` from
     there to the publication. They and `upload_count` are null for the successor of a retraction.
+    In a task with classes, `accuracy` is the share of the published reference images whose most
+    likely class is right. In an ordinal one, `mean_grade_error` is its distance from the right one.
     """
 
     version: int
@@ -58,6 +60,8 @@ class VersionSummary(Struct, frozen=True):
     baseline_version: int | None
     findings: list[FindingSummary]
     is_retracted: bool = False
+    accuracy: float | None = None
+    mean_grade_error: float | None = None
 
 
 class TeacherAlert(Struct, frozen=True):

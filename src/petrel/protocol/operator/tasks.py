@@ -5,6 +5,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
 
+from petrel.protocol.label_types import MULTILABEL, LabelType
 from petrel.protocol.operator.access import KeyGeneration
 from petrel.protocol.operator.fields import Names, Request
 from petrel.protocol.operator.sites import Roster
@@ -28,6 +29,7 @@ class NewTask(Request, frozen=True):
     proxy_set: FirstProxySet
     settings: dict[str, Any] = field(default_factory=dict)
     generation: KeyGeneration | None = None
+    label_type: LabelType = MULTILABEL
 
 
 class TaskSelection(Request, frozen=True):

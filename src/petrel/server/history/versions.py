@@ -15,11 +15,13 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
+from petrel.metadata.rounds.queries import get_settings
 from petrel.metadata.teachers import history, publication
 from petrel.metadata.teachers.history import BASELINE_FILE
 from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.label_types import MULTILABEL, get_label_type
 from petrel.protocol.messages import Manifest
 from petrel.protocol.operator.history import (
     FindingSummary,
@@ -35,6 +37,7 @@ from petrel.server.blobs.retractions import complete_retractions
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
+from petrel.server.history.class_scores import ClassScores, score_classes
 from petrel.server.history.conversion import convert_baseline
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.onsets import find_onset_version
@@ -309,7 +312,12 @@ class VersionRecorder:
             closed_at, upload_count = found[0].closed_at, found[1]
             round_seconds = _count_seconds(found[0].window_start, closed_at)
             publication_seconds = _count_seconds(closed_at, manifest.published_at)
-        rho = manifest.privacy.cumulative_rho
+        rho, scores = manifest.privacy.cumulative_rho, ClassScores()
+        label_type = get_label_type(get_settings(snapshot).aggregation)
+        if label_type != MULTILABEL and any(each.auroc is not None for each in findings):
+            with suppress(LostFileError):
+                if reference := await self._read_reference(snapshot, manifest):
+                    scores = score_classes(reference.codes, reference.labels, label_type)
         return VersionSummary(
             manifest.version,
             manifest.round,
@@ -321,6 +329,8 @@ class VersionRecorder:
             round(compute_epsilon(rho, DEFAULT_DELTA), 2),
             baseline.version or None,
             findings,
+            accuracy=scores.accuracy,
+            mean_grade_error=scores.mean_grade_error,
         )
 
     async def _read_page(self, snapshot: Snapshot, name: str) -> list[VersionSummary]:

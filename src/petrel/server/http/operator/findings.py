@@ -9,7 +9,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.proxy_sets.reference_labels import replace_reference_labels
 from petrel.metadata.proxy_sets.updates import set_description
-from petrel.metadata.rounds.queries import RoundRule, get_newest_round
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_settings
 from petrel.protocol.errors import ConflictError, InvalidInputError
 from petrel.protocol.names import match_findings
 from petrel.protocol.operator.status import FindingReport
@@ -80,7 +80,10 @@ class FindingHandlers:
         """Replace or remove the reference labels, from the next round."""
         if body.proxy_set != (newest := self.proxy_sets.get_newest_set()).id:
             raise ConflictError(f"proxy_set is not the cluster's newest, which is {newest.id}")
-        sealed = seal_reference_labels(self.keyring, ReferenceLabels.from_change(body), newest)
+        labels = ReferenceLabels.from_change(body)
+        if get_settings(self.store.snapshot).aggregation.has_classes:
+            labels.check_exclusive_classes()
+        sealed = seal_reference_labels(self.keyring, labels, newest)
         if body.image_indices:
             # Otherwise a correct guess of the labels would succeed, because it writes nothing.
             reason = "a change of the reference labels can expose a site"

@@ -70,6 +70,8 @@ def describe_finding(
     )
     reason, detail = _explain_gap(counts, quorum, resumed_quorum)
     remedies = [GAP_REMEDIES[reason]]
+    if settings.has_classes and eligible_count >= quorum:
+        detail = "An image is withheld whole if any class has too few votes that agree on it."
     lowered = replace(settings, min_contributors=max(eligible_count, MIN_CONTRIBUTORS))
     lowered_quorum = get_trusted_vote_count(upload_count, fault_budget, lowered)
     if reason == "roster" and lowered_quorum <= eligible_count:
@@ -81,7 +83,7 @@ def describe_finding(
     if reason in ("abstentions", "screening"):
         if counts[NO_UPLOAD]:
             remedies.insert(0, GAP_REMEDIES["uploads"])
-        if _has_quorum_on_smaller_roster(counts, quorum, settings):
+        if not settings.has_classes and _has_quorum_on_smaller_roster(counts, quorum, settings):
             remedies.append(ROSTER_REMEDY)
     remedy = " ".join(remedies).format(round=round_.number)
     return FindingReport(
