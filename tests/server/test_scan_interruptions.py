@@ -10,7 +10,6 @@ from scipy.special import expit
 from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.server.config import NodeDirectory
-from petrel.server.publishing.scan_coordinator import ALERT_FAILURE_COUNT
 from petrel.simulation.local_cluster import LocalCluster
 from petrel.storage.fragment_store import FragmentStore
 from tests.admin.operator_support import run_command, scrape_metrics, upload_predictions, wait_until
@@ -207,13 +206,12 @@ def test_rounds_that_close_during_a_scan_get_its_limits(tmp_path, cluster, sites
     check_teacher(cluster, sites, [0, 6, 0, 0])
 
 
-def test_postponed_scan_resumes_once_a_publication_waits_for_it(tmp_path, cluster, sites):
+def test_scan_completes_during_an_upload_backlog(tmp_path, cluster, sites):
     """The upload backlog begins during the selection, and never ends."""
     block_later_scan(tmp_path, cluster, sites)
     (tmp_path / "backlog").touch()
     (tmp_path / "scan").unlink()
-    wait_until(lambda: count_outcomes(cluster)["postponed"] > ALERT_FAILURE_COUNT)
-    assert count_outcomes(cluster)["completed"] == 1
+    wait_until(lambda: count_outcomes(cluster)["completed"] >= 2)
     assert find_scan_problem(cluster) is None
 
     upload_round(sites, shift=0)

@@ -125,10 +125,6 @@ class ConflictError(TypedError):
     code = ErrorCode.CONFLICT
 
 
-class PostponedError(ConflictError):
-    """Background work yielded to a publication, and must be repeated after it."""
-
-
 class UnavailableError(TypedError):
     """A quorum, a peer or stored data is unreachable; the operation may succeed later."""
 
@@ -167,7 +163,6 @@ _ERROR_TYPES: dict[str, type[TypedError]] = {
         InvalidInputError,
         NotFoundError,
         ConflictError,
-        PostponedError,
         UnavailableError,
         IncompatibleError,
         NotDurableError,

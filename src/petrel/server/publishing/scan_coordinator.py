@@ -20,7 +20,7 @@ from petrel.metadata.records import Round
 from petrel.metadata.rounds.ordinals import get_round_ordinal
 from petrel.metadata.rounds.queries import get_finding_keys
 from petrel.metadata.teachers import collusion_scans
-from petrel.protocol.errors import ApiError, ConflictError, PostponedError, UnavailableError
+from petrel.protocol.errors import ApiError, ConflictError, UnavailableError
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task, translate_defects
 from petrel.server.methods.collusion_scan import (
@@ -56,7 +56,7 @@ SEARCH_BYTES_PER_VOTE = 45
 
 disable_created_metrics()  # type: ignore[no-untyped-call]
 SCANS = Counter("petrel_collusion_scans", "Collusion scans that this node led.", ["outcome"])
-for _outcome in ("completed", "postponed", "timed_out", "failed"):
+for _outcome in ("completed", "timed_out", "failed"):
     SCANS.labels(_outcome)
 
 logger = structlog.get_logger()
@@ -121,7 +121,11 @@ class ScanCoordinator:
         self._progress: _Progress | None = None
 
     async def scan_published_round(self) -> None:
-        """Make one attempt at the pending scan, if it is due. Raises ApiError."""
+        """Make one attempt at the pending scan, if it is due. Raises ApiError.
+
+        It does not yield to uploads: until it ends, its round occupies the cache that the next
+        round's standbys need, and a lost node's shards must be decoded for both rounds.
+        """
         snapshot, load = self._store.snapshot, self._load
         round_ = collusion_scans.find_active_round(snapshot)
         if round_ is None or not round_.awaits_scan:
@@ -136,11 +140,7 @@ class ScanCoordinator:
             if earlier and earlier.round_number == number:
                 findings.difference_update(earlier.finding_indices)
                 found = unseal_groups(self._keyring, earlier.sealed_groups, ordinal)
-            try:
-                groups = await self._attempt_scan(ScanKey(number, ALGORITHM_VERSION), findings)
-            except PostponedError:
-                SCANS.labels("postponed").inc()
-                return
+            groups = await self._attempt_scan(ScanKey(number, ALGORITHM_VERSION), findings)
             found += _describe_limits(snapshot, round_, groups)
         await self._check_uploads(number)
         previous = snapshot.get(records.GROUP_LIMITS)
@@ -188,8 +188,6 @@ class ScanCoordinator:
                 scan.result()
                 return progress.groups
             outcome, reason = "timed_out", f"no result in {TIMEOUT_SECONDS} s"
-        except PostponedError:
-            raise
         except ApiError as error:
             outcome, reason = "failed", error.detail
         finally:

@@ -28,7 +28,7 @@ from petrel.aggregation.collusion_scan.selection import (
     select_votes,
 )
 from petrel.etcd.store import MetadataStore
-from petrel.protocol.errors import ApiError, NotFoundError, PostponedError
+from petrel.protocol.errors import ApiError, NotFoundError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.rpc.connection import Payload
@@ -68,7 +68,7 @@ class _SelectionReadError(Exception):
 class ScanWorker:
     """Every method raises ApiError, and every result is encrypted.
 
-    Selections stay in memory, so a scan that yields to uploads resumes afterwards. Each
+    Selections stay in memory, so a scan's next attempt repeats no finished shard. Each
     finding's are read by the node that searches it, so no node holds those of all nodes.
     """
 
@@ -91,11 +91,8 @@ class ScanWorker:
         self._background_lock = asyncio.Lock()
 
     async def load_scans(self, key: ScanKey) -> tuple[RoundWorkspace, dict[int, FindingScan]]:
-        """Return the scans by finding index. Raises PostponedError too, unless they are urgent."""
+        """Return the scans by finding index."""
         require_algorithm_version(key.algorithm_version)
-        is_urgent = key.precedes_publication or self._load.is_scan_urgent
-        if self._load.has_upload_backlog and not is_urgent:
-            raise PostponedError("uploads take precedence over the collusion scan")
         state: RoundState = "closed" if key.precedes_publication else "published"
         workspace = await self._workspaces.open_workspace(key.round_number, state)
         return workspace, await workspace.scans.run(key, partial(self._plan_scans, workspace, key))
@@ -176,8 +173,6 @@ class ScanWorker:
             )
             try:
                 _, payload = await self._peers.exchange(node_index, READ_SELECTION, request)
-            except PostponedError:
-                raise
             except ApiError as error:
                 raise _SelectionReadError(node_index) from error
             return await run_on_cpu(self.unseal_value, job.key, payload, type_)
@@ -239,7 +234,7 @@ class ScanWorker:
                 await stack.enter_async_context(self._background_lock)
                 if self._load.is_scan_urgent:
                     await stack.aclose()
-            workspace, _ = await self.load_scans(progress.job.key)  # It raises if it has to stop.
+            workspace, _ = await self.load_scans(progress.job.key)  # It raises after the scan.
             images = workspace.plan.geometry.get_image_range(shard_index)
             parts = await workspace.run_on_tile(shard_index, _select_images, images, progress.steps)
         async with progress.merge_lock:
