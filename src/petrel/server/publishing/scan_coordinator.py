@@ -236,11 +236,6 @@ class ScanCoordinator:
             progress.models.setdefault(index, (source, model))
             progress.finished_job_count += 1
 
-        async def select_images(node_index: int, shard_index: int) -> int:
-            await peers.call(node_index, SELECT_IMAGES, (selection_job, shard_index))
-            progress.finished_job_count += 1
-            return node_index
-
         async def search_groups(node_index: int, index: int) -> None:
             job = SearchJob(key, index, shards_by_node)
             outcome = await peers.call(node_index, SEARCH_GROUPS, job)
@@ -257,17 +252,45 @@ class ScanCoordinator:
         workspace.scan_models |= {source.sha256: each for source, each in progress.models.values()}
         sources = tuple(progress.models[index][0] for index in findings)
         selection_job = SelectionJob(key, peers.node_index, sources)
-        shards = range(workspace.plan.geometry.shard_count)
-        nodes_by_shard = await dispatch_shards(peers, nodes, workspace, shards, select_images)
-        shards_by_node = {
-            node: frozenset(index for index in shards if nodes_by_shard[index] == node)
-            for node in sorted(set(nodes_by_shard.values()))
-        }
+        shards_by_node = await self._select_images(workspace, selection_job, nodes, progress)
         timer.end_stage("selection")
         await finish_findings(progress.groups, search_groups)
         timer.end_stage("search")
         durations = timer.get_log_fields()
         logger.info("findings scanned", round=key.round_number, count=len(findings), **durations)
+
+    async def _select_images(
+        self, workspace: RoundWorkspace, job: SelectionJob, nodes: list[int], progress: _Progress
+    ) -> dict[int, frozenset[int]]:
+        """Return the shards whose selection each node holds. Raises ApiError once one is lost."""
+        peers, holders = self._peers, set[int]()
+
+        async def select_shard(node_index: int, shard_index: int) -> int:
+            await peers.call(node_index, SELECT_IMAGES, (job, shard_index))
+            holders.add(node_index)
+            progress.finished_job_count += 1
+            return node_index
+
+        shards, has_changed = range(workspace.plan.geometry.shard_count), asyncio.Event()
+        dispatch = spawn_task(dispatch_shards(peers, nodes, workspace, shards, select_shard))
+        dispatch.add_done_callback(lambda _: has_changed.set())
+        try:
+            with peers.subscribe(has_changed):
+                while not dispatch.done():
+                    await has_changed.wait()
+                    has_changed.clear()
+                    if lost_nodes := sorted(holders - peers.list_reachable_nodes()):
+                        progress.failed_nodes.update(lost_nodes)
+                        raise UnavailableError(
+                            f"nodes {lost_nodes} have selections and are unreachable"
+                        )
+        finally:
+            dispatch.cancel()
+        nodes_by_shard = dispatch.result()
+        return {
+            node: frozenset(index for index in shards if nodes_by_shard[index] == node)
+            for node in sorted(set(nodes_by_shard.values()))
+        }
 
 
 def _describe_limits(
