@@ -89,6 +89,13 @@ def test_stalled_owner_loses_its_waiting_jobs_and_then_its_running_one():
     assert seconds == 2 * 3 + 2
 
 
+@pytest.mark.parametrize(("owner_seconds", "moved_jobs"), [(4, []), (math.inf, [8, 5, 2])])
+def test_takeover_waits_for_as_long_as_it_would_occupy_the_links(owner_seconds, moved_jobs):
+    starts, seconds = simulate_jobs(9, 3, {0: 1, 1: 1, 2: owner_seconds}, fetch_seconds=10)
+    assert [job for node, job in starts if job % 3 != node] == moved_jobs
+    assert seconds == min(3 * owner_seconds, 3 + 10 + 2)
+
+
 def is_standby(node, job):
     return create_placement(3).get_assignee(job, {0, 1, 2} - {job % 3}) == node
 

@@ -15,6 +15,7 @@ Job = Callable[[int, int], Coroutine[Any, Any, Result]]
 
 MIN_CORES_PER_HEDGED_FINDING = 3
 """With fewer, a repeated finding would take a core from other work."""
+LINK_BYTES_PER_SECOND = 2e8
 
 
 async def dispatch_findings(
@@ -51,4 +52,16 @@ async def dispatch_shards(
         workspace.concurrent_shard_count,
         run_job,
         has_inputs=lambda node, index: index in cached.results.get(node, ()),
+        fetch_seconds=_estimate_decoding_seconds(workspace),
     )
+
+
+def _estimate_decoding_seconds(workspace: RoundWorkspace) -> float:
+    """Return how long all nodes together need to decode the shards of one owner.
+
+    Those reads also delay the owner, so an earlier takeover can cost more than it saves.
+    """
+    geometry, node_count = workspace.plan.geometry, workspace.plan.placement.membership.node_count
+    slice_count = sum(upload.data_fragment_count for upload in workspace.closed.uploads)
+    read_bytes = slice_count * geometry.max_slice_size * geometry.shard_count / node_count
+    return read_bytes / (node_count * LINK_BYTES_PER_SECOND)

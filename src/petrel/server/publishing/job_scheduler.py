@@ -28,8 +28,8 @@ class JobScheduler:
 
     Reading the inputs over the network is several times slower. So a node takes any other job
     from a live owner only once that owner has needed twice as long as most nodes, and
-    TAKEOVER_DELAY_SECONDS at least, and then only if the owner has stalled or a third of its jobs
-    have not started.
+    TAKEOVER_DELAY_SECONDS and `fetch_seconds` at least, and then only if the owner has stalled or
+    a third of its jobs have not started.
     """
 
     def __init__(
@@ -39,12 +39,15 @@ class JobScheduler:
         placement: Placement,
         now: float,
         has_inputs: InputCheck = lambda node_index, job: False,
+        fetch_seconds: float = 0,
     ) -> None:
+        """`fetch_seconds` is for how long one owner's inputs would occupy the links of all."""
         self.nodes = set(nodes)
         self.unfinished = set(jobs)
         self._placement = placement
         self._started_at = now
         self._has_inputs = has_inputs
+        self._min_delay_seconds = max(TAKEOVER_DELAY_SECONDS, fetch_seconds)
         self._start_times: dict[int, dict[int, float]] = {}
         """Unfinished job -> running node -> start time."""
         self._queues = self._assign_waiting_jobs()
@@ -103,7 +106,7 @@ class JobScheduler:
                 return job
         self._idle_nodes.add(node_index)
         if self._takeover_at is None and 2 * len(self._idle_nodes & self.nodes) >= len(self.nodes):
-            self._takeover_at = now + max(TAKEOVER_DELAY_SECONDS, now - self._started_at)
+            self._takeover_at = now + max(self._min_delay_seconds, now - self._started_at)
         if self._takeover_at is None or now < self._takeover_at:
             return None
         if queues := [q for node, q in self._queues.items() if q and self._is_lagging(node, now)]:
@@ -149,12 +152,13 @@ async def dispatch_jobs(
     jobs_per_node: int,
     run_job: Callable[[int, int], Coroutine[Any, Any, Result]],
     has_inputs: InputCheck = lambda node_index, job: False,
+    fetch_seconds: float = 0,
 ) -> dict[int, Result]:
     """Call `run_job(node, job)` until every job has a result.
 
     A node that raises ApiError gets no further job; if all do, the last error is raised.
     """
-    scheduler = JobScheduler(jobs, nodes, placement, time.monotonic(), has_inputs)
+    scheduler = JobScheduler(jobs, nodes, placement, time.monotonic(), has_inputs, fetch_seconds)
     results: dict[int, Result] = {}
     last_error: ApiError = UnavailableError("no node is operational")
     calls: dict[asyncio.Task[Result], tuple[int, int]] = {}
