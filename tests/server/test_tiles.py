@@ -14,9 +14,9 @@ from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.server.fragments import tiles
-from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.reader import FragmentReader, SliceRead
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_jobs import SliceKey
+from petrel.server.fragments.slice_jobs import MissingRows, SliceKey
 from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.methods.storage import DECODE_FRAGMENTS, READ_FRAGMENTS
 from petrel.server.processes.compute_pool import ComputePool
@@ -212,3 +212,58 @@ async def test_node_decodes_by_itself_if_no_other_does(tmp_path, pool):
     stripe.can_decode = False
     await stripe.check_shards(tmp_path, pool, [1])
     assert stripe.requests == [(0, DECODE_FRAGMENTS)] * 2 + [(0, READ_FRAGMENTS)] * 4
+
+
+async def test_parts_of_a_tile_decode_a_missing_slice_once(tmp_path, pool, monkeypatch):
+    stripe, cache = CodedStripe(range(9)), SliceCache(2**20)
+    reader = create_reader(stripe.create_peers(0), tmp_path, cache, pool)
+    assert await cache_slices(reader, tmp_path, [1])
+    monkeypatch.setattr(tiles, "MAX_PART_BYTES", SLICE_SIZE)
+    fetch_slices, job_results = reader._fetch_slices, []
+    run_job, have_parts_run = pool.run_job, asyncio.Event()
+
+    async def record_job(function, *arguments):
+        job_results.append(result := await run_job(function, *arguments))
+        if sum(isinstance(each, MissingRows) for each in job_results) == 2:
+            have_parts_run.set()
+        return result
+
+    async def fetch_after_both_parts(*arguments):
+        await have_parts_run.wait()
+        await fetch_slices(*arguments)
+
+    monkeypatch.setattr(pool, "run_job", record_job)
+    monkeypatch.setattr(reader, "_fetch_slices", fetch_after_both_parts)
+    tile = await read_tile(reader, [stripe.upload, UPLOADS[1]], part_count=2)
+    assert np.array_equal(tile, SLICES[:2])
+    assert stripe.requests.count((0, DECODE_FRAGMENTS)) == 1
+    assert cache.memory_bytes == 2 * SLICE_SIZE
+
+
+async def test_node_with_a_pending_batch_gets_no_other_while_others_are_idle():
+    stripe = CodedStripe([0, *range(2, 9)])
+    peers, delegates, is_stalled = stripe.create_peers(0), [], asyncio.Event()
+    exchange = peers.exchange
+
+    async def stall_first_call(node_index, method, request):
+        delegates.append(node_index)
+        if not is_stalled.is_set():
+            is_stalled.set()
+            await asyncio.Future()
+        return await exchange(node_index, method, request)
+
+    peers.exchange, reader = stall_first_call, FragmentReader(peers)
+
+    async def read_slice():
+        read = SliceRead(stripe.upload, 1, memoryview(bytearray(SLICE_SIZE)))
+        await reader.read_remote_slices([read], is_urgent=False)
+        assert read.plaintext == SLICES[1].tobytes()
+
+    stalled = asyncio.create_task(read_slice())
+    await is_stalled.wait()
+    for _ in range(14):
+        await read_slice()
+    stalled.cancel()
+    await asyncio.wait([stalled])
+    assert delegates[0] == 2
+    assert set(delegates[1:]) == set(range(3, 9))

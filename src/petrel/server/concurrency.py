@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, TypeVar, TypeVarTuple
 
@@ -37,6 +37,16 @@ def run_with_fsync(
     function: Callable[[*Arguments], Result], *args: *Arguments
 ) -> Awaitable[Result]:
     return asyncio.get_running_loop().run_in_executor(_sync_pool, function, *args)
+
+
+async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but every call ends before an error is raised."""
+    results = []
+    for result in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+        results.append(result)
+    return results
 
 
 class SingleFlight(Generic[Key, Result]):

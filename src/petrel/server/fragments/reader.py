@@ -7,7 +7,7 @@ the other nodes in rotation, which spreads that traffic and its CPU time over th
 import asyncio
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, filterfalse
 
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc.client import PeerClient
@@ -86,6 +86,8 @@ class FragmentReader:
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
         self._decode_slots = asyncio.Semaphore(CONCURRENT_DECODE_COUNT)
         self._delegation_indices = count(peers.node_index)
+        self._delegation_counts = Counter[int]()
+        """The pending batches, by node index."""
 
     @property
     def node_index(self) -> int:
@@ -206,10 +208,10 @@ class FragmentReader:
                 read.fragments[node_index] = fragment
 
     async def _delegate_reads(self, reads: list[FragmentRead], is_urgent: bool) -> None:
-        """Ask one node, so that a slow one delays only its own batches."""
+        """Ask the node with the fewest pending batches, so that a slow one gets few."""
         peers = self._peers
         excluded = {peers.node_index, *(read.avoided_node for read in reads)}
-        nodes = [i for i in peers.list_reachable_nodes() - excluded if not peers.is_suspended(i)]
+        nodes = sorted(filterfalse(peers.is_suspended, peers.list_reachable_nodes() - excluded))
         if not nodes:
             return
         entries = [
@@ -223,11 +225,16 @@ class FragmentReader:
             )
             for read in reads
         ]
-        node_index = sorted(nodes)[next(self._delegation_indices) % len(nodes)]
+        start = next(self._delegation_indices) % len(nodes)
+        node_index = min(nodes[start:] + nodes[:start], key=self._delegation_counts.__getitem__)
         timeout_seconds = SLOW_DECODE_SECONDS if is_urgent else None
-        results = await self._request_fragments(
-            node_index, DECODE_FRAGMENTS, (entries, is_urgent), reads, timeout_seconds
-        )
+        self._delegation_counts[node_index] += 1
+        try:
+            results = await self._request_fragments(
+                node_index, DECODE_FRAGMENTS, (entries, is_urgent), reads, timeout_seconds
+            )
+        finally:
+            self._delegation_counts[node_index] -= 1
         for read, fragment in results:
             if fragment is not None:
                 read.fragments[read.holder] = fragment

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -16,7 +16,7 @@ from petrel.placement.geometry import Geometry
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError
 from petrel.protocol.votes import Rows
-from petrel.server.concurrency import run_on_cpu
+from petrel.server.concurrency import gather_results, run_on_cpu
 from petrel.server.fragments import slice_jobs
 from petrel.server.fragments.reader import (
     CONCURRENT_BATCH_COUNT,
@@ -75,7 +75,8 @@ class TileReader:
         self.pool = pool
         # The pool's queue stays empty, so the job that finishes a shard waits for no other tile.
         self._job_slots = asyncio.Semaphore(pool.worker_count)
-        self._takeover_locks = defaultdict[int, asyncio.Lock](asyncio.Lock)
+        self._fetch_locks = defaultdict[int | None, asyncio.Lock](asyncio.Lock)
+        """By shard index, or None for those of all absent owners. No slice is fetched twice."""
         self._batch_slots = asyncio.Semaphore(min(2 * pool.worker_count, CONCURRENT_BATCH_COUNT))
         self._sample_lock = asyncio.Lock()
 
@@ -187,7 +188,7 @@ class TileReader:
         part_count = min(part_count, row_count // max(len(source.disk_rows), 1))
         step = ceil(len(findings) / part_count)
         parts = (replace(source, findings=findings[i : i + step]) for i in findings[::step])
-        return await _gather_results(
+        return await gather_results(
             self._run_job(uploads, part, function, args, is_urgent) for part in parts
         )
 
@@ -207,9 +208,9 @@ class TileReader:
             is_absent = placement.get_owner(index) not in live_nodes
             return is_absent and placement.get_assignee(index, live_nodes) == self.node_index
 
-        if live_nodes and is_taken_over(shard_index):
+        if is_group := bool(live_nodes) and is_taken_over(shard_index):
             indices = list(filter(is_taken_over, range(layout.geometry.shard_count)))
-        async with self._takeover_locks[indices[0]]:
+        async with self._fetch_locks[None if is_group else shard_index]:
             if keys := self.list_uncached_slices(uploads.uploads, indices, is_remote_only=True):
                 uploads.row_counts["taken_over_rows"] += len(keys)
                 await self.cache_slices(keys, is_urgent)
@@ -280,8 +281,9 @@ class TileReader:
         """Cache the lost slices of a shard as far as they fit, so that they are decoded once."""
         missing, index = [uploads.uploads[row] for row in rows], source.slice_index
         if index < missing[0].layout.geometry.shard_count:
-            if keys := self.list_uncached_slices(missing, [index], is_remote_only=False):
-                await self.cache_slices(keys, is_urgent)
+            async with self._fetch_locks[index]:  # Every part of a tile finds the same rows.
+                if keys := self.list_uncached_slices(missing, [index], is_remote_only=False):
+                    await self.cache_slices(keys, is_urgent)
             cached = self._cache.open_round(uploads.round_number)
             offsets = {
                 row: offset
@@ -340,17 +342,7 @@ class TileReader:
                 pass
 
         batches = iterate_batches()
-        await _gather_results(fetch_batches() for _ in range(CONCURRENT_BATCH_COUNT * bool(slices)))
-
-
-async def _gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
-    """Like `asyncio.gather`, but every call ends before an error is raised."""
-    results = []
-    for result in await asyncio.gather(*calls, return_exceptions=True):
-        if isinstance(result, BaseException):
-            raise result
-        results.append(result)
-    return results
+        await gather_results(fetch_batches() for _ in range(CONCURRENT_BATCH_COUNT * bool(slices)))
 
 
 def _apply_to_sample(
