@@ -11,7 +11,7 @@ from petrel.metadata.cluster import migrations
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
-from petrel.server.fragments.preparer import list_standby_shards, rank_slices
+from petrel.server.fragments.preparer import list_standby_shards, rank_slices, split_sequences
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.tiles import TileReader
 from petrel.server.health import NodeHealth
@@ -129,3 +129,11 @@ def test_absent_owners_shards_rank_first_and_standby_shards_need_memory_for_all(
     assert rank_slices(plan, 0, [0, 1, 2], size) == [6, 0, 3, 4, 2]
     assert rank_slices(plan, 0, [0, 1, 2], size - 1) == [6, 0, 3]
     assert rank_slices(plan, 0, [0, 2], size) == [6, 4, 0, 3, 2]
+
+
+def test_remote_and_local_slices_are_cached_concurrently_only_if_all_fit():
+    geometry = Geometry(600, 1, 100, 16)
+    plan = RoundPlan(geometry, Placement(create_first_membership(3)), None, None)
+    size, indices = geometry.sample_size + 4 * geometry.max_slice_size, [6, 4, 0, 3, 2]
+    assert split_sequences(plan, 0, indices, size) == [[6, 0, 3], [4, 2]]
+    assert split_sequences(plan, 0, indices, size - 1) == [indices]

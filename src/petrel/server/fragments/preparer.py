@@ -15,6 +15,7 @@ from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds.queries import get_newest_round
 from petrel.rpc.peers import Peers
+from petrel.server.concurrency import gather_results
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.slice_jobs import SliceKey
 from petrel.server.fragments.tiles import BATCH_SLICE_COUNT, TileReader
@@ -60,6 +61,21 @@ def rank_slices(
     return required + standby if has_memory else required
 
 
+def split_sequences(
+    plan: RoundPlan, node_index: int, slice_indices: list[int], bytes_per_upload: int
+) -> list[list[int]]:
+    """Return the parts of the result of `rank_slices` that are cached concurrently.
+
+    If all slices fit, those from the network need not wait for those from the disk.
+    """
+    geometry = plan.geometry
+    if sum(map(geometry.get_slice_size, slice_indices)) > bytes_per_upload:
+        return [slice_indices]
+    own_shards = plan.placement.list_shards(node_index, geometry.shard_count)
+    local = [geometry.sample_slice_index, *own_shards]
+    return [local, [index for index in slice_indices if index not in local]]
+
+
 class SlicePreparer:
     def __init__(
         self,
@@ -99,8 +115,8 @@ class SlicePreparer:
             return
         snapshot, plan = self._store.snapshot, self._planner.get_plan(round_)
         site_count = max(1, snapshot.count_records(table), snapshot.count_records(records.SITES))
-        capacity = self._cache.get_capacity(round_.number)
-        indices = rank_slices(plan, self._peers.node_index, live_nodes, capacity // site_count)
+        bytes_per_upload = self._cache.get_capacity(round_.number) // site_count
+        indices = rank_slices(plan, self._peers.node_index, live_nodes, bytes_per_upload)
         choice = round_.number, plan.placement, live_nodes, indices
         previous = self._prepared[1] if self._prepared[0] == choice else Snapshot()
         added = filter(None, snapshot.get_changes(table, previous).values())
@@ -108,12 +124,24 @@ class SlicePreparer:
             self._pending = []
         self._pending += [self._planner.describe_upload(round_, upload) for upload in added]
         self._prepared = choice, snapshot
-        for batch in self._iterate_batches(round_, indices, live_nodes):
+        sequences = split_sequences(plan, self._peers.node_index, indices, bytes_per_upload)
+        calls = (self._cache_sequence(round_, each, live_nodes) for each in sequences)
+        if all(await gather_results(calls)):
+            self._pending = []
+
+    async def _cache_sequence(
+        self, round_: Round, slice_indices: list[int], live_nodes: list[int]
+    ) -> bool:
+        """Cache these slices of the pending uploads in order, and return whether all are cached."""
+        plan = self._planner.get_plan(round_)
+        for batch in self._iterate_batches(round_, slice_indices, live_nodes):
             # Screening needs the samples during a burst, and they are a small part of the bytes.
             is_sample = batch[0].slice_index == plan.geometry.sample_slice_index
-            self.is_paused = self._load.is_publishing if is_sample else self._load.is_busy
-            if self.is_paused or self._peers.list_operational_nodes() != live_nodes:
-                return
+            if self._load.is_publishing if is_sample else self._load.is_busy:
+                self.is_paused = True
+                return False
+            if self._peers.list_operational_nodes() != live_nodes:
+                return False
             if is_sample:
                 has_fit = await self._tiles.cache_samples(
                     [key.upload for key in batch], plan.placement
@@ -121,12 +149,12 @@ class SlicePreparer:
             else:
                 has_fit = await self._tiles.cache_slices(batch)
             if not has_fit:
-                return
+                return False
             geometry, placement = batch[0].upload.layout.geometry, batch[0].upload.layout.placement
             shards = [index for _, index, _ in batch if index < geometry.shard_count]
             if count := sum(placement.get_owner(index) not in live_nodes for index in shards):
                 logger.info("slices prefetched", round=round_.number, count=count)
-        self._pending = []
+        return True
 
     def _needs_round(self, number: int) -> bool:
         round_ = self._store.snapshot.get(records.ROUNDS, number)
