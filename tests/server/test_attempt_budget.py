@@ -9,8 +9,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from petrel.protocol.errors import ErrorCode, UnavailableError
+from petrel.metadata import records
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
+from petrel.server.upload import attempt_budget
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.raw_http import RawConnection, format_digest
@@ -79,6 +81,30 @@ def test_site_is_not_limited_after_its_gateway_stopped(cluster):
         time.sleep(0.1)
     exhaust_shared_budget(cluster, "repeating-1", 1)
     assert upload_body(cluster, site, 1) == 201
+
+
+@pytest.mark.parametrize(
+    ("roster", "sent_finding_count", "expected_count"),
+    [(None, 45, 3), ([0, 1], 2, 3), (None, 2, 1), (list(range(14)), 2, 1), ([], 0, 1)],
+)
+def test_free_attempts_depend_on_the_share_of_the_roster_that_a_body_has(
+    monkeypatch, roster, sent_finding_count, expected_count
+):
+    monkeypatch.setattr(attempt_budget, "FREE_ATTEMPT_INTERVAL_SECONDS", 10**9)
+    monkeypatch.setattr(attempt_budget, "get_newest_round", lambda _: Mock(number=1))
+    site, store = records.Site(0, "token", roster, 1), Mock()
+    store.snapshot.get = lambda table, _: site if table is records.SITES else None
+    budget = AttemptBudget(
+        store, Mock(), Mock(get_current_set=lambda: Mock(shape=(IMAGE_COUNT, 45)))
+    )
+    budget._shared_cells = Mock(get_level=lambda: -1)
+    body_length = sent_finding_count * IMAGE_COUNT // 2
+
+    for attempt_index in range(expected_count):
+        budget.check_attempt("site", body_length, None)
+        budget._histories["site"].attempt_ids.add(str(attempt_index))
+    with pytest.raises(ApiError, match=f"started {expected_count} uploads"):
+        budget.check_attempt("site", body_length, None)
 
 
 async def test_lost_exemption_is_sent_again():

@@ -24,7 +24,7 @@ class UploadServices:
             peers.node_index, store, planner, core.epoch, core.fragments, reader
         )
         self.fragment_deleter = FragmentDeleter(store, core.data.fragments)
-        self.attempt_budget = AttemptBudget(store, peers, proxy_sets.get_current_cell_count)
+        self.attempt_budget = AttemptBudget(store, peers, proxy_sets)
         saver = UploadSaver(store, proxy_sets, catalog.receipts, keyring, core.keys, get_time)
         self.gateway = Gateway(
             peers, store, proxy_sets, planner, reader, keyring, self.attempt_budget, saver

@@ -10,7 +10,6 @@ cannot reach the gateway assumes it.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -25,12 +24,13 @@ from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.listener.token_bucket import RateLimiter, TokenBucket
 from petrel.server.methods.uploads import EXEMPT_ATTEMPT, FailedAttempt
+from petrel.server.proxy_sets import ProxySets
 
 # Many sites need a retry at once, after a node's failure or a timeout.
 FREE_ATTEMPT_COUNT = 3
 FREE_ATTEMPT_INTERVAL_SECONDS = 45
 EXEMPTION_RETRY_SECONDS = 1
-# With more cells per byte a body is so cheap to send that it counts as FREE_ATTEMPT_COUNT.
+# With more of its site's approved cells per byte, a body counts as FREE_ATTEMPT_COUNT attempts.
 MAX_CELLS_PER_BYTE = 4
 # For the further attempts of all sites on this node: about a twentieth of one core.
 SHARED_CELLS_PER_SECOND = 2_000_000
@@ -53,13 +53,11 @@ class _History:
 
 
 class AttemptBudget:
-    def __init__(
-        self, store: MetadataStore, peers: Peers, get_cell_count: Callable[[], int]
-    ) -> None:
+    def __init__(self, store: MetadataStore, peers: Peers, proxy_sets: ProxySets) -> None:
         self._peers = peers
         self._start_limiter = RateLimiter("limits.attempts_per_minute", 60)
         self._store = store
-        self._get_cell_count = get_cell_count
+        self._proxy_sets = proxy_sets
         self._shared_cells = TokenBucket(SHARED_BURST_CELLS, SHARED_CELLS_PER_SECOND)
         self._round_number = 0
         self._histories = defaultdict[str, _History](_History)
@@ -112,7 +110,7 @@ class AttemptBudget:
         live_attempts = self._store.snapshot.get(self._select_attempts(), site_name) or []
         history = self._histories[site_name]
         history.attempt_ids.update(attempt.id for attempt in live_attempts)
-        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._get_cell_count()
+        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._count_approved_cells(site_name)
         age_seconds = time.monotonic() - history.started_at
         free_count = (FREE_ATTEMPT_COUNT + age_seconds // FREE_ATTEMPT_INTERVAL_SECONDS) // (
             FREE_ATTEMPT_COUNT if is_sparse else 1
@@ -129,7 +127,15 @@ class AttemptBudget:
                 "without a receipt, and the node's capacity for further ones is in use",
             )
         if attempt_id is not None:
-            self._shared_cells.charge(self._get_cell_count())
+            self._shared_cells.charge(self._proxy_sets.get_current_cell_count())
+
+    def _count_approved_cells(self, site_name: str) -> int:
+        """An empty roster counts as one finding, or any body would have the expected size."""
+        image_count, finding_count = self._proxy_sets.get_current_set().shape
+        site = self._store.snapshot.get(records.SITES, site_name)
+        if site is not None and site.roster is not None:
+            finding_count = min(finding_count, max(1, len(site.roster)))
+        return image_count * finding_count
 
     def _select_attempts(self) -> Table[list[records.Attempt]]:
         """Return the newest round's table."""
