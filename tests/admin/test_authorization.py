@@ -12,7 +12,7 @@ from petrel.placement.membership import create_first_membership
 from petrel.protocol.credentials import generate_token, hash_token
 from petrel.protocol.errors import ApiError
 from petrel.protocol.operator.cluster_key import StaleChallengeError
-from petrel.protocol.operator.fields import MAX_SITES_PER_REQUEST
+from petrel.protocol.operator.fields import MAX_SITES_PER_ENROLMENT
 from petrel.protocol.operator.sites import (
     NewSite,
     RosterChange,
@@ -24,13 +24,15 @@ from petrel.protocol.operator.sites import (
 from petrel.protocol.privacy_settings import SAFE_DIRECTIONS
 from petrel.protocol.settings import Settings, flatten_settings, override_settings
 from tests.admin.test_transactions import (
-    ETCD_OPERATION_LIMIT,
     FINDINGS,
     NOW,
     RULE,
     commit,
     decide,
 )
+
+NESTED_OPERATION_LIMIT = 1024 - 2
+"""`max-txn-ops` less the request's own operations."""
 
 
 def list_names(stop, start=0):
@@ -98,11 +100,13 @@ def test_change_of_one_site_needs_the_key_even_before_the_first_upload(action):
 
 
 def test_largest_enrolment_fits_in_one_transaction():
-    names = list_names(10 + MAX_SITES_PER_REQUEST, 10)
+    names = list_names(10 + MAX_SITES_PER_ENROLMENT, 10)
     transaction = Cluster(10).add(names, has_key=True)
 
     condition_count = len(transaction.key_conditions) + len(transaction.prefix_conditions)
-    assert max(condition_count, len(transaction.writes)) <= ETCD_OPERATION_LIMIT
+    # After an update of the proxy set, each site also gets a record of its scored set.
+    write_count = len(transaction.writes) + len(names)
+    assert max(condition_count, write_count) <= NESTED_OPERATION_LIMIT
 
 
 def test_concurrent_changes_conflict_so_that_a_challenge_is_used_once():

@@ -56,7 +56,8 @@ def test_added_site_can_authenticate_and_a_repeat_changes_nothing(admin, tmp_pat
     assert "unaffected" not in run_command(admin, "site", "list")
 
 
-def test_csv_enrols_several_batches_and_changes_rosters(admin, tmp_path):
+def test_csv_enrols_several_batches_and_changes_rosters(admin, tmp_path, monkeypatch):
+    monkeypatch.setattr("petrel.client.operator.sites.MAX_SITES_PER_ENROLMENT", 50)
     table = tmp_path / "sites.csv"
     rows = [f"csv-{index},finding-0{index % 3}\n" for index in range(70)]
     table.write_text("name,findings\n" + "".join(rows) + "csv-70,unknown\n")

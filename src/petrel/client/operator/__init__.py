@@ -15,6 +15,7 @@ class OperatorClient(
     """Every call is idempotent, fails over between nodes, and takes effect at most once.
 
     Calls raise ProblemError if the cluster refuses, and TransportError if no node answers. A call
-    on more than MAX_SITES_PER_REQUEST sites is atomic for each batch of that size. Without
-    `cluster_key`, changes that could expose a site are refused; see docs/privacy.md.
+    on more than MAX_SITES_PER_REQUEST sites, or MAX_SITES_PER_ENROLMENT new ones, is atomic for
+    each batch of that size. Without `cluster_key`, changes that could expose a site are refused;
+    see docs/privacy.md.
     """

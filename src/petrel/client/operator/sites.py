@@ -9,7 +9,7 @@ from petrel.client.operator.revocations import RevocationCalls
 from petrel.client.operator.session import split_batches
 from petrel.protocol.credentials import Credentials, generate_token, hash_token
 from petrel.protocol.errors import InvalidInputError
-from petrel.protocol.operator.fields import MAX_SITES_PER_REQUEST, Request
+from petrel.protocol.operator.fields import MAX_SITES_PER_ENROLMENT, MAX_SITES_PER_REQUEST, Request
 from petrel.protocol.operator.history import SiteHistories
 from petrel.protocol.operator.sites import (
     NewSite,
@@ -26,7 +26,7 @@ from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
 from petrel.protocol.signing_keys import SigningKey
 from petrel.protocol.tasks import DEFAULT_TASK, MAX_REVOKED_ENROLMENT_COUNT, MAX_TASK_COUNT
 
-MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
+MAX_ROSTER_BYTES_PER_REQUEST = 900_000
 """The rest of a body's 1 MiB is for the names and tokens."""
 
 
@@ -42,7 +42,7 @@ class SiteCalls(RevocationCalls):
     ) -> list[Credentials]:
         """Enrol sites. A roster lists the approved findings by name; None approves all.
 
-        A repeated call succeeds if it passes the same `tokens`. Rosters of over 20 KB make the
+        A repeated call succeeds if it passes the same `tokens`. Rosters of over 3.6 KB make the
         atomic batches smaller.
         """
         tokens = tokens or [generate_token() for _ in names]
@@ -173,4 +173,4 @@ class SiteCalls(RevocationCalls):
 def get_enrolment_batch_size(rosters: Iterable[Sequence[str] | None]) -> int:
     """Return how many sites with any of these rosters fit in one request."""
     roster_bytes = max((len(msgspec.json.encode(roster)) for roster in rosters), default=1)
-    return min(MAX_SITES_PER_REQUEST, max(1, MAX_ROSTER_BYTES_PER_REQUEST // roster_bytes))
+    return min(MAX_SITES_PER_ENROLMENT, max(1, MAX_ROSTER_BYTES_PER_REQUEST // roster_bytes))

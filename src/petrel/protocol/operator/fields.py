@@ -9,7 +9,9 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.names import has_formula
 
 MAX_SITES_PER_REQUEST = 50
-"""A request is one transaction, and etcd allows 128 writes in each."""
+"""A request is one transaction, which stays within etcd's default of 128 writes."""
+MAX_SITES_PER_ENROLMENT = 250
+"""Three writes per site fit in the members' `max-txn-ops` of 1,024."""
 MAX_NAME_BYTES = 200
 Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_BYTES)]
 Names = Annotated[list[Name], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from petrel.protocol.operator.fields import (
-    MAX_SITES_PER_REQUEST,
+    MAX_SITES_PER_ENROLMENT,
     Name,
     Names,
     Ordinal,
@@ -35,7 +35,7 @@ class NewSite(Request, frozen=True, omit_defaults=True):
 class SiteEnrolment(Request, frozen=True):
     """Null `first_round` selects the open round."""
 
-    sites: Annotated[list[NewSite], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
+    sites: Annotated[list[NewSite], Meta(min_length=1, max_length=MAX_SITES_PER_ENROLMENT)]
     first_round: Ordinal | None = None
 
 
