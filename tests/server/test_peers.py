@@ -18,6 +18,7 @@ from petrel.protocol.errors import (
     StorageFullError,
     UnavailableError,
 )
+from petrel.protocol.tcp_info import TcpInfo
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc import failure_detector
 from petrel.rpc.acceptor import MAX_HANDSHAKE_COUNT
@@ -132,6 +133,41 @@ async def test_peer_whose_kernel_acknowledges_is_not_suspected_before_the_timeou
         await asyncio.sleep(2)
         assert nodes[0]._connections[1, ConnectionKind.CONTROL].has_pending_requests
         assert all(connection.is_open for connection in connections)
+
+
+async def test_holder_with_a_late_status_is_retained_until_its_workers_are_silent(certificates):
+    tcp_info, queries = TcpInfo(data_age_seconds=0, ack_age_seconds=0), []
+
+    async def has_fragment_connection(node_index, condition):
+        queries.append(node_index)
+        return condition(tcp_info)
+
+    async def wait_indefinitely(*_):
+        await asyncio.Event().wait()
+
+    async with run_two_nodes(certificates) as nodes:
+        nodes[0].has_fragment_connection = has_fragment_connection
+        for node in nodes:
+            node.handlers._handlers[EXCHANGE_STATUS.id] = EXCHANGE_STATUS, wait_indefinitely
+        await wait_until(lambda: len(queries) >= 2 and 1 not in nodes[0].statuses)
+        assert nodes[0].list_writable_nodes() == [0]
+        assert nodes[0].get_reachable_addresses().keys() == {0, 1}
+
+        tcp_info = TcpInfo(ack_age_seconds=0)
+        with nodes[0].subscribe(has_changed := asyncio.Event()):
+            await wait_until(lambda: nodes[0].get_reachable_addresses().keys() == {0})
+        assert has_changed.is_set()
+
+
+async def test_sent_bytes_are_counted_as_the_kernel_counts_acknowledged_ones(certificates):
+    async with run_two_nodes(certificates) as nodes:
+
+        def has_equal_counts():
+            connection = nodes[0]._connections[1, ConnectionKind.CONTROL]
+            counts = connection.sent_byte_count, connection.read_tcp_info().acknowledged_byte_count
+            return connection.request_count > 1 and counts[0] == counts[1]
+
+        await wait_until(has_equal_counts)
 
 
 @pytest.mark.parametrize("changed_index", [0, 1])

@@ -1,12 +1,13 @@
 """The kernel's measurements of a TCP connection, on Linux."""
 
+import math
 import socket
 import struct
 import sys
 from typing import NamedTuple
 
-TCP_INFO = struct.Struct("=2xB65xI")
-"""`tcpi_retransmits` and `tcpi_rtt` of `struct tcp_info`."""
+TCP_INFO = struct.Struct("=2xB49xII8xI48xQ")
+"""Of `struct tcp_info`: retransmits, last_data_recv, last_ack_recv, rtt and bytes_acked."""
 
 
 class TcpInfo(NamedTuple):
@@ -14,12 +15,18 @@ class TcpInfo(NamedTuple):
     """Consecutive retransmission timeouts."""
     round_trip_seconds: float = 0
     """A moving average, to which a busy process at either end adds only a delayed ACK."""
+    acknowledged_byte_count: int = 0
+    data_age_seconds: float = math.inf
+    """Since the last data arrived, which only a running process sends."""
+    ack_age_seconds: float = math.inf
+    """Since the last ACK arrived, which the kernel also sends for a paused process."""
 
 
 def read_tcp_info(connection: socket.socket) -> TcpInfo:
-    """Return zeros on other systems. Raises OSError."""
-    data = b""
-    if sys.platform == "linux":
-        data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-    retransmission_count, microseconds = TCP_INFO.unpack(data.ljust(TCP_INFO.size, b"\0"))
-    return TcpInfo(retransmission_count, microseconds / 1e6)
+    """Return the defaults on other systems. Raises OSError."""
+    if sys.platform != "linux":
+        return TcpInfo()
+    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+    fields = TCP_INFO.unpack(data.ljust(TCP_INFO.size, b"\0"))
+    timeout_count, data_ms, ack_ms, microseconds, byte_count = fields
+    return TcpInfo(timeout_count, microseconds / 1e6, byte_count, data_ms / 1e3, ack_ms / 1e3)

@@ -11,6 +11,7 @@ import aiohappyeyeballs
 import msgspec
 
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.tcp_info import TcpInfo
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.channel import open_channel
@@ -50,6 +51,13 @@ class PeerClient:
 
     def list_reachable_nodes(self) -> KeysView[int]:
         return self._addresses.keys()
+
+    def read_fragment_tcp_info(self, node_index: int) -> TcpInfo:
+        """Return the defaults if no fragment connection to `node_index` is open."""
+        opening = self._fragment_connections.get(node_index)
+        if opening is None or not opening.done() or opening.cancelled() or opening.exception():
+            return TcpInfo()
+        return opening.result().read_tcp_info()
 
     def suspend_node(self, node_index: int) -> None:
         """Avoid a node that was slow or failed to store data, where others suffice."""

@@ -40,6 +40,8 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(self, channel: Channel, dispatch: Dispatcher) -> None:
         self.received_at = 0.0
         self.request_count = 0
+        self.sent_byte_count = 0
+        """On the side that sends requests, `acknowledged_byte_count` converges to it."""
         self.report_loss: Callable[[], None] = lambda: None
         self._sending_cipher = RecordCipher(channel.sending_key)
         self._receiving_cipher = RecordCipher(channel.receiving_key)
@@ -90,6 +92,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peer_address = transport.get_extra_info("peername")
         self._transport = cast(asyncio.Transport, transport)
+        self.sent_byte_count = self.read_tcp_info().acknowledged_byte_count  # The handshake.
         # The accepting side sends no requests, so only keep-alive reveals a vanished peer.
         peer_socket = transport.get_extra_info("socket")
         peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -156,6 +159,7 @@ class Connection(asyncio.BufferedProtocol):
             )
             encrypt_record = self._sending_cipher.encrypt_record
             self._transport.writelines([encrypt_record(header), encrypt_record(body)])
+            self.sent_byte_count += len(header) + len(body) + 2 * TAG_SIZE
 
 
 async def start_connection(

@@ -3,16 +3,20 @@
 A peer's kernel acknowledges TCP segments however busy its process is. Repeated retransmission
 timeouts therefore show a lost machine within a second, without suspecting a saturated one. A
 process that is paused or hung is found later, by the timeout of the status exchange.
+
+A burst of uploads can delay or drop the packets of the control connection for seconds. Neither
+signal then counts while the peer acknowledges fragments (journal/simultaneous-burst.md).
 """
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import structlog
 
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.protocol.tcp_info import TcpInfo
 from petrel.rpc.client import PeerClient, PeerTimeoutError
 from petrel.rpc.connection import Connection
 from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, NodeStatus
@@ -21,24 +25,41 @@ from petrel.rpc.tasks import spawn_task
 MAX_RETRANSMISSION_COUNT = 2
 """Consecutive timeouts. The kernel adapts each to the round-trip time; two take at least 0.6 s."""
 MIN_SILENCE_SECONDS = 0.5
+MAX_ACK_AGE_SECONDS = 1.0
+"""At a status timeout. It is shorter than that timeout by more than a round trip."""
+MAX_CONGESTION_SECONDS = 10.0
+"""A control connection that stalls alone for this long is replaced."""
 CHECK_INTERVAL_SECONDS = 0.1
 LATE_REPLY_SECONDS = 0.02
 BULK_PROBE_INTERVAL_SECONDS = 2.0
 IDLE_BULK_PROBE_INTERVAL_SECONDS = 30.0
 
+ConnectionQuery = Callable[[int, Callable[[TcpInfo], bool]], Awaitable[bool]]
+"""Returns whether any fragment connection to a node meets a condition."""
+
 logger = structlog.get_logger()
+
+
+class SilentPeerError(UnavailableError):
+    """No bytes followed a request within its timeout."""
 
 
 class FailureDetector:
     """Watches one pair of open connections."""
 
     def __init__(
-        self, transport: PeerClient, node_index: int, control: Connection, bulk: Connection
+        self,
+        transport: PeerClient,
+        node_index: int,
+        has_fragment_connection: ConnectionQuery,
+        control: Connection,
+        bulk: Connection,
     ) -> None:
         self.has_lost_packets = False
         """Whether retransmission timeouts, which no load on a process causes, ended the link."""
         self._transport = transport
         self._node_index = node_index
+        self._has_fragment_connection = has_fragment_connection
         self._control = control
         self._bulk = bulk
         self._bulk_probe: asyncio.Task[None] | None = None
@@ -60,30 +81,51 @@ class FailureDetector:
         self, own_status: NodeStatus, get_last_contact_time: Callable[[], float]
     ) -> NodeStatus:
         """Return the peer's status. Raises ApiError once the peer has failed."""
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle
-
-        def check_machine() -> None:
-            nonlocal timer
-            heard_at = max(get_last_contact_time(), self._bulk.received_at)
-            if (
-                self._control.read_tcp_info().retransmission_count >= MAX_RETRANSMISSION_COUNT
-                and time.monotonic() - heard_at > MIN_SILENCE_SECONDS
-            ):
-                self.has_lost_packets = True
-                self._control.close()
-            else:
-                timer = loop.call_later(CHECK_INTERVAL_SECONDS, check_machine)
-
-        timer = loop.call_later(MIN_SILENCE_SECONDS, check_machine)
+        checks: list[asyncio.TimerHandle | asyncio.Task[None]] = []
+        # Most exchanges end before the first check, and need no task.
+        checks.append(
+            asyncio.get_running_loop().call_later(
+                MIN_SILENCE_SECONDS,
+                lambda: checks.append(spawn_task(self._check_machine(get_last_contact_time))),
+            )
+        )
+        timeout_at = time.monotonic() + MAX_CONGESTION_SECONDS
         try:
             while True:
-                started_at = time.monotonic()
+                started_at, offset = time.monotonic(), self._control.sent_byte_count
                 with suppress(PeerTimeoutError):
                     return await self._transport.call(self._node_index, EXCHANGE_STATUS, own_status)
-                await self._require_traffic(self._control, started_at)
+                if time.monotonic() > timeout_at or not await self._is_request_delayed(offset):
+                    await self._require_traffic(self._control, started_at)
         finally:
-            timer.cancel()
+            for check in checks:
+                check.cancel()
+
+    async def _check_machine(self, get_last_contact_time: Callable[[], float]) -> None:
+        """After an ACK has explained the retransmissions, only the status timeout decides."""
+
+        def is_suspected() -> bool:
+            heard_at = max(get_last_contact_time(), self._bulk.received_at)
+            return (
+                self._control.read_tcp_info().retransmission_count >= MAX_RETRANSMISSION_COUNT
+                and time.monotonic() - heard_at > MIN_SILENCE_SECONDS
+            )
+
+        while not is_suspected():
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        if not await self._has_fragment_ack(MIN_SILENCE_SECONDS) and is_suspected():
+            self.has_lost_packets = True
+            self._control.close()
+
+    async def _is_request_delayed(self, offset: int) -> bool:
+        """The kernel of a paused peer would have acknowledged the request at byte `offset`."""
+        is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
+        return is_in_flight and await self._has_fragment_ack(MAX_ACK_AGE_SECONDS)
+
+    async def _has_fragment_ack(self, max_age_seconds: float) -> bool:
+        return await self._has_fragment_connection(
+            self._node_index, lambda info: info.ack_age_seconds < max_age_seconds
+        )
 
     def probe_bulk_connection_if_due(self) -> None:
         """Close the bulk connection if it stalls while the other one still answers."""
@@ -111,4 +153,4 @@ class FailureDetector:
             # If this node stalled, its timers fire before it reads the replies that wait.
             await asyncio.sleep(LATE_REPLY_SECONDS)
         if connection.received_at < started_at:
-            raise UnavailableError(f"node {self._node_index} is silent")
+            raise SilentPeerError(f"node {self._node_index} is silent")

@@ -9,7 +9,7 @@ import errno
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, KeysView, Sequence
+from collections.abc import Callable, Iterable, Iterator, KeysView, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 
 import structlog
@@ -19,7 +19,7 @@ from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.connection import Connection
-from petrel.rpc.failure_detector import FailureDetector
+from petrel.rpc.failure_detector import ConnectionQuery, FailureDetector, SilentPeerError
 from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
     EXCHANGE_STATUS,
@@ -53,6 +53,10 @@ class Peers(PeerTransport):
         """The last status of each reachable node."""
         self.refusing_nodes: set[int] = set()
         """Those whose last connection attempt failed at once, as with a stopped process."""
+        self.has_fragment_connection: ConnectionQuery = lambda *_: asyncio.sleep(0, False)
+        """A node replaces it with the function that asks its byte workers."""
+        self._retained_holders: set[int] = set()
+        """Nodes whose status is overdue, but whose byte workers still reply to this node's."""
         self._contact_times: dict[int, float] = {}
         self._links = LinkMeter()
         self._subscribers: set[asyncio.Event] = set()
@@ -114,8 +118,12 @@ class Peers(PeerTransport):
             await asyncio.sleep(UPGRADE_POLL_SECONDS)
 
     def get_reachable_addresses(self) -> dict[int, NodeAddress]:
+        """Return the nodes to which the byte workers keep their connections."""
+        return self._select_addresses([*self.statuses, *self._retained_holders])
+
+    def _select_addresses(self, indices: Iterable[int]) -> dict[int, NodeAddress]:
         addresses = dict(enumerate(self.registry.node_list.addresses))
-        return {index: addresses[index] for index in self.statuses if index in addresses}
+        return {index: addresses[index] for index in indices if index in addresses}
 
     def list_reachable_nodes(self) -> KeysView[int]:
         return self.statuses.keys()
@@ -199,27 +207,50 @@ class Peers(PeerTransport):
 
     async def _monitor_node(self, node_index: int) -> None:
         while True:
-            detector = None
+            detector, is_silent = None, False
             try:
-                with suppress(ApiError, OSError), ExitStack() as cleanup:
+                with ExitStack() as cleanup:
                     connections = await self._connect_and_record_refusal(node_index, cleanup)
                     for connection in connections:
                         connection.report_loss = self._exchange_requests[node_index].set
-                    detector = FailureDetector(self, node_index, *connections)
-                    await self._exchange_statuses(node_index, detector)
+                    detector = FailureDetector(
+                        self, node_index, self.has_fragment_connection, *connections
+                    )
+                    reason = await self._exchange_statuses(node_index, detector)
+            except SilentPeerError:
+                reason, is_silent = "status timeout", True
+            except (ApiError, OSError) as error:
+                reason = str(error)
             except Exception:
+                reason = "unexpected error"
                 # Every node has the same node list, so an error that ended one would end all.
                 logger.exception("task failed", peer=node_index)
             if self.statuses.pop(node_index, None):
-                logger.warning("peer unreachable", peer=node_index)
+                has_lost_packets = detector is not None and detector.has_lost_packets
+                reason = "retransmission timeouts" if has_lost_packets else reason
+                logger.warning("peer unreachable", peer=node_index, reason=reason)
+                if is_silent and node_index not in self._retained_holders:
+                    self._retained_holders.add(node_index)
+                    spawn_task(self._retain_holder(node_index))
                 self._links.record_disconnection(
                     node_index,
-                    detector is not None and detector.has_lost_packets,
+                    has_lost_packets,
                     len(self.registry.node_list.voters) - self.quorum_size,
                     time.monotonic(),
                 )
                 self._notify_subscribers()
             await asyncio.sleep(max(SAMPLE_INTERVAL_SECONDS, self._min_interval_seconds))
+
+    async def _retain_holder(self, node_index: int) -> None:
+        """Let the uploads in flight continue while only the node's main process is late."""
+        try:
+            while node_index not in self.statuses and await self.has_fragment_connection(
+                node_index, lambda info: info.data_age_seconds < EXCHANGE_STATUS.timeout_seconds
+            ):
+                await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        finally:
+            self._retained_holders.remove(node_index)
+            self._notify_subscribers()
 
     async def _connect_and_record_refusal(
         self, node_index: int, cleanup: ExitStack
@@ -236,8 +267,8 @@ class Peers(PeerTransport):
             else:
                 self.refusing_nodes.discard(node_index)
 
-    async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> None:
-        """Return or raise ApiError once the node has failed.
+    async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> str:
+        """Return the reason or raise ApiError once the node has failed.
 
         Also return once either end's link becomes slow. That fails the pending calls, which go to
         other nodes, and discards the bytes that congest the link.
@@ -250,7 +281,7 @@ class Peers(PeerTransport):
             if node_index in self.statuses:
                 is_slow = self.has_slow_link(node_index) or self.has_slow_link(self.node_index)
                 if is_slow and not was_slow:
-                    return
+                    return "slow link"
                 was_slow = is_slow
             detector.probe_bulk_connection_if_due()
             contact_time = detector.get_contact_time(self._contact_times.get(node_index, 0))
@@ -275,10 +306,11 @@ class Peers(PeerTransport):
                 spawn_task(self._exchange_node_lists(node_index))
             if status.node_index != node_index:
                 logger.error("wrong peer", expected=node_index, actual=status.node_index)
-                return
+                return "wrong peer"
             if detector.is_connected:
                 self._links.record_round_trip(node_index, seconds)
             self._record_status(status)
+        return "connection closed"
 
     def _record_status(self, status: NodeStatus) -> bool:
         """Return whether the view has changed."""
@@ -290,6 +322,6 @@ class Peers(PeerTransport):
         return has_changed
 
     def _notify_subscribers(self) -> None:
-        self.set_reachable_nodes(self.get_reachable_addresses())
+        self.set_reachable_nodes(self._select_addresses(self.statuses))
         for event in self._subscribers:
             event.set()

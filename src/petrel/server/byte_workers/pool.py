@@ -4,11 +4,13 @@ import asyncio
 import socket
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar, cast
 
+from petrel.protocol.tcp_info import TcpInfo
 from petrel.rpc.channel import Channel as PeerChannel
-from petrel.rpc.tasks import spawn_task
+from petrel.rpc.tasks import FanOut, spawn_task
 from petrel.server.byte_workers.worker import ByteWorker, NodeServices, NodeView, WorkerConfig
 from petrel.server.fragments.files import FragmentFiles
 from petrel.server.http.frontend.server import Frontend
@@ -23,6 +25,8 @@ Result = TypeVar("Result")
 
 START_TIMEOUT_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 2.0
+TCP_INFO_TIMEOUT_SECONDS = 0.5
+"""A hung worker delays the detection of a failed peer by this much."""
 
 
 class ByteWorkerPool:
@@ -88,6 +92,21 @@ class ByteWorkerPool:
             self._peer_sockets.assign_job(),
             lambda channel: channel.call(ByteWorker.serve_fragment_socket, descriptor, keys),
         )
+
+    async def has_fragment_connection(
+        self, node_index: int, condition: Callable[[TcpInfo], bool]
+    ) -> bool:
+        """Return whether any worker's connection to `node_index` meets `condition`."""
+        calls = FanOut(
+            {
+                index: channel.call(ByteWorker.read_fragment_tcp_info, node_index)
+                for index, channel in enumerate(self._channels)
+            }
+        )
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TCP_INFO_TIMEOUT_SECONDS):
+                await calls.wait_until(lambda: any(map(condition, calls.results.values())))
+        return any(map(condition, calls.results.values()))
 
     async def _connect_worker(self, channel: Channel) -> None:
         writer = cast(AttemptWriter, RemoteObject(channel, "writer"))

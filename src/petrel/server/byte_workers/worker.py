@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import cast
 
+from petrel.protocol.tcp_info import TcpInfo
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.channel import Channel as PeerChannel
 from petrel.rpc.client import PeerClient
@@ -113,6 +114,9 @@ class ByteWorker:
         """Take over a peer's connection, whose handshake the node has completed."""
         peer_socket = socket.socket(fileno=descriptor.detach())
         await start_connection(peer_socket, channel, self._peers.handlers.dispatch_request)
+
+    async def read_fragment_tcp_info(self, node_index: int) -> TcpInfo:
+        return self._peers.read_fragment_tcp_info(node_index)
 
     async def release_memory(self) -> None:
         collect_cycles()

@@ -60,6 +60,7 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(RESTART_NODE, services.restarter.request_restart)
     peers.register_call(HAS_KEY_GENERATION, services.core.keys.has_generation)
     peers.serve_fragment_socket = services.core.byte_workers.pass_fragment_socket
+    peers.has_fragment_connection = services.core.byte_workers.has_fragment_connection
     peers.register_exchange(DECODE_FRAGMENTS, services.core.fragment_reader.handle_decode)
     peers.register_exchange(READ_FRAGMENTS, services.core.fragments.files.handle_read)
 

@@ -10,8 +10,9 @@ from petrel.server.group_queue import GroupLimits, GroupQueue
 from petrel.server.methods.storage import WRITE_FRAGMENTS, WriteReply
 from petrel.storage.fragment_log import RunWrite
 
+# A holder with a late status is kept only while it replies, so its frames must be short.
 FRAME_LIMITS = GroupLimits(
-    interval_seconds=0.05, sufficient_bytes=2**19, max_group_bytes=2**22, max_running_bytes=2**23
+    interval_seconds=0.05, sufficient_bytes=2**19, max_group_bytes=2**20, max_running_bytes=2**23
 )
 # Each frame costs its holder a part of a sync, and only an upload's last one delays its receipt.
 MAX_DEFERRAL_SECONDS = 0.5

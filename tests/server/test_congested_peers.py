@@ -1,0 +1,84 @@
+"""A peer that acknowledges fragments is congested, not lost. A paused one is still found."""
+
+import asyncio
+import math
+import socket
+from functools import partial
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from petrel.protocol.tcp_info import TcpInfo, read_tcp_info
+from petrel.rpc import failure_detector
+from petrel.rpc.client import PeerTimeoutError
+from petrel.rpc.failure_detector import FailureDetector, SilentPeerError
+from petrel.server.byte_workers import pool
+from petrel.server.processes.channel import WorkerLostError
+
+TIMEOUT_SECONDS = 120
+
+
+def create_detector(call_peer, control_info, ack_age_seconds):
+    async def has_fragment_connection(node_index, condition):
+        return condition(TcpInfo(ack_age_seconds=ack_age_seconds))
+
+    control = Mock(sent_byte_count=100, received_at=-math.inf, read_tcp_info=lambda: control_info)
+    bulk = Mock(received_at=-math.inf)
+    return FailureDetector(Mock(call=call_peer), 1, has_fragment_connection, control, bulk), control
+
+
+@pytest.mark.parametrize(("ack_age_seconds", "is_lost"), [(0.1, False), (0.6, True)])
+async def test_retransmissions_count_only_without_a_recent_ack(ack_age_seconds, is_lost):
+    detector, control = create_detector(None, TcpInfo(retransmission_count=2), ack_age_seconds)
+    await detector._check_machine(lambda: -math.inf)
+    assert detector.has_lost_packets == control.close.called == is_lost
+
+
+@pytest.mark.parametrize(
+    ("byte_count", "ack_age_seconds", "max_congestion_seconds", "is_failed"),
+    [
+        pytest.param(100, 0.1, math.inf, False, id="congested"),
+        pytest.param(150, 0.1, math.inf, True, id="paused"),
+        pytest.param(100, 1.5, math.inf, True, id="partitioned"),
+        pytest.param(100, 0.1, -1, True, id="only-control-stalled"),
+    ],
+)
+async def test_status_timeout_is_ignored_only_for_a_congested_link(
+    monkeypatch, byte_count, ack_age_seconds, max_congestion_seconds, is_failed
+):
+    monkeypatch.setattr(failure_detector, "MAX_CONGESTION_SECONDS", max_congestion_seconds)
+    call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
+    control_info = TcpInfo(acknowledged_byte_count=byte_count)
+    detector, _ = create_detector(call_peer, control_info, ack_age_seconds)
+    exchange = detector.exchange_status(None, lambda: -math.inf)
+    if is_failed:
+        with pytest.raises(SilentPeerError):
+            await exchange
+    else:
+        assert await exchange == "status"
+
+
+async def test_hung_or_lost_worker_neither_hides_progress_nor_blocks_the_answer(monkeypatch):
+    calls = [
+        lambda *_: asyncio.Event().wait(),
+        AsyncMock(side_effect=WorkerLostError("ended")),
+        AsyncMock(return_value=TcpInfo(ack_age_seconds=1)),
+    ]
+    workers = Mock(_channels=[Mock(call=call) for call in calls])
+    query = partial(pool.ByteWorkerPool.has_fragment_connection, workers, 1)
+    assert not await query(lambda info: info.ack_age_seconds < 1)
+    monkeypatch.setattr(pool, "TCP_INFO_TIMEOUT_SECONDS", 2 * TIMEOUT_SECONDS)
+    assert await asyncio.wait_for(query(lambda info: info.ack_age_seconds < 2), TIMEOUT_SECONDS)
+
+
+async def test_kernel_of_a_peer_that_does_not_read_sends_acks_but_no_data():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as connection,
+    ):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            info = read_tcp_info(connection)
+            while not info.ack_age_seconds + 0.1 < info.data_age_seconds:
+                connection.send(b"x")
+                await asyncio.sleep(0.02)
+                info = read_tcp_info(connection)
