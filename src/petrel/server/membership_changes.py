@@ -10,7 +10,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.cluster import nodes
 from petrel.metadata.cluster.membership import get_membership
-from petrel.metadata.cluster.task_views import list_task_snapshots
+from petrel.metadata.cluster.task_views import list_task_names
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.epoch import StorageEpoch
@@ -50,8 +50,10 @@ class MembershipChanges:
         if self._is_confirmation_due(snapshot):
             # A recovery tolerates more faulty disks only once it finds the new voters on one.
             await self.store_node_list()
-            for view in list_task_snapshots(snapshot):
-                await self.get_task_blobs(view.task).ensure_referenced_blobs(view)
+            for task in list_task_names(snapshot):
+                # While earlier tasks were verified, this one may have replaced its archive page.
+                view = (await self.store.read_snapshot()).select_task(task)
+                await self.get_task_blobs(task).ensure_referenced_blobs(view)
             confirmation = records.BlobConfirmation(get_membership(snapshot).version, epoch)
             node_index = self.peers.node_index
             await self.store.run_transaction(nodes.confirm_blobs, node_index, confirmation)
