@@ -24,12 +24,12 @@ from petrel.simulation.enrolment import parse_site_index
 
 MARKER_VALUES = np.random.default_rng(0).uniform(0.01, 0.9, 24).astype(np.float16)
 """Every upload starts with these in finding 0; no disk may hold them as plaintext."""
-CONSTANT_IMAGES = slice(24, 64)
-"""Every upload has one value here, in finding 0; only noise makes the labels differ."""
 FIRST_BLOCK = np.concatenate(
     [MARKER_VALUES, np.full(40, 0.1), np.resize(MARKER_VALUES, 64)]
 ).astype(np.float16)
 """The whole first block of finding 0 is common, so the marker has the same 4-bit votes too."""
+FIRST_EQUAL_INDICES = np.equal.outer(FIRST_BLOCK, FIRST_BLOCK).argmax(axis=1)
+"""For each image of that block, the first with its value. Only noise makes their labels differ."""
 SCATTERED_CELLS = np.s_[::3, -1]
 """The votes disagree so much here that cells fail the support test, and are provisional."""
 BODY_FORMATS = ["codes", "votes", "float16", "float32"]

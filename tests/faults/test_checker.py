@@ -19,7 +19,7 @@ from tests.faults.checker.evidence import Evidence
 from tests.faults.checker.oracle import create_aggregator
 from tests.faults.deployment import FINDING_COUNT, IMAGE_COUNT, SETTINGS, SITE_NAMES, Deployment
 from tests.faults.history import Fault, FinalRound, History, NodeChange, Operation, Stall
-from tests.faults.predictions import CONSTANT_IMAGES, Upload, generate_predictions
+from tests.faults.predictions import FIRST_BLOCK, Upload, generate_predictions
 
 SHAPE = (IMAGE_COUNT, FINDING_COUNT)
 SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -243,7 +243,7 @@ def add_mixed_version(builder):
 
 def add_noiseless_version(builder):
     def remove_noise(labels):
-        labels[CONSTANT_IMAGES, 0] = 0.1
+        labels[: len(FIRST_BLOCK), 0] = FIRST_BLOCK
 
     builder.add_round(3, change_labels=remove_noise)
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.oracle import ExpectedTeacher
-from tests.faults.predictions import CONSTANT_IMAGES
+from tests.faults.predictions import FIRST_BLOCK, FIRST_EQUAL_INDICES
 
 
 def _compute_fault_budget(deployment) -> int:
@@ -94,10 +94,14 @@ def _get_common_voters(predictions, has_vote, is_selected) -> list[int]:
 
 
 def check_noise(evidence: Evidence):
-    """Cells with identical votes in every round would have identical labels without noise."""
+    """Cells with identical votes in every round would have identical labels without noise.
+
+    The noise is near the step between two codes, so one group of such cells can agree by chance.
+    """
     for version in evidence.manifests:
-        labels = evidence.get_labels(version)
-        if labels is not None and len(set(labels[CONSTANT_IMAGES, 0].tolist())) == 1:
+        if (labels := evidence.get_labels(version)) is None:
+            continue
+        if np.array_equal(labels[: len(FIRST_BLOCK), 0], labels[FIRST_EQUAL_INDICES, 0]):
             yield Violation("P6", "missing_noise", f"version {version}")
 
 
