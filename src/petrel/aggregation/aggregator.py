@@ -13,19 +13,21 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
-from petrel.aggregation import analysis, keys
+from petrel.aggregation import analysis, keys, partial_rounds
 from petrel.aggregation.collusion_scan import first_releases, merge_selections, plan_scans
 from petrel.aggregation.distributions import project_state
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.network_size import check_noise_level
 from petrel.aggregation.release import combine_shard
-from petrel.aggregation.state import STATE_DTYPE, estimate_state, get_teacher_codes
+from petrel.aggregation.state import STATE_DTYPE, State, estimate_state, get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.label_types import apply_label_type, get_label_type
+from petrel.protocol.part_rows import list_part_rows, select_part_rows
+from petrel.protocol.parts import WHOLE_SET, Part
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
@@ -89,6 +91,8 @@ class Aggregator:
         self.excluded_until: dict[tuple[int, int], int] = {}
         """The last round of each of the scan's limits, by (site index, finding index)."""
         self._state = np.zeros((image_count, finding_count), STATE_DTYPE)
+        self._part = WHOLE_SET
+        """That of the last round, or of the one in progress."""
         self._image_keys = np.arange(image_count)
         self._image_key_count = image_count
         _convert_reference_labels(reference_labels, self._state.shape)
@@ -175,6 +179,7 @@ class Aggregator:
         fault_budgets: list[int] | None = None,
         image_shares: list[float] | None = None,
         include_provisional: bool = False,
+        part: Part = WHOLE_SET,
     ) -> NDArray[np.float16]:
         """Return the teacher [image, finding] of the next round; NaN is a withheld cell.
 
@@ -184,7 +189,8 @@ class Aggregator:
         of this object's scan. `fault_budgets` [finding] replaces those of `rosters`, which count
         sites that have left. `image_shares` are those that a cluster recorded, by ascending site
         index. Provisional labels, which colluders may control, are withheld unless
-        `include_provisional`. Raises ValueError for invalid input, and changes nothing then.
+        `include_provisional`. A partial round reads only the rows of its `part`. Raises ValueError
+        for invalid input, and changes nothing then.
         """
         if not isinstance(predictions, Mapping):
             raise TypeError(
@@ -195,8 +201,12 @@ class Aggregator:
             list(predictions), round_number, exclusions, fault_budgets, image_shares
         )
         shape = self._state.shape
-        uploads = (_convert_predictions(i, predictions[i], shape).T for i in inputs.site_indices)
-        self._combine_uploads(inputs, uploads, exclusions is not None)
+        max_count = partial_rounds.get_max_part_count(shape[0], self.settings)
+        if not 0 <= part.index < part.count <= max_count:
+            raise ValueError(f"part is {part!r}; expected 0 <= index < count <= {max_count}")
+        arrays = (_convert_predictions(i, predictions[i], shape) for i in inputs.site_indices)
+        uploads = (select_part_rows(part, array).T for array in arrays)
+        self._combine_uploads(replace(inputs, part=part), uploads, exclusions is not None)
         return self.get_labels(include_provisional)
 
     def combine_codes(
@@ -230,10 +240,17 @@ class Aggregator:
         return VOTE_FORMATS[self.code_table_version]
 
     @property
+    def _part_state(self) -> State:
+        return select_part_rows(self._part, self._state)
+
+    @property
     def _shard_image_count(self) -> int:
-        return self._format.get_shard_image_count(*self._state.shape, self.settings)
+        settings = partial_rounds.limit_shard_size(self.settings, self._part)
+        image_count, finding_count = self._part_state.shape
+        return self._format.get_shard_image_count(image_count, finding_count, settings)
 
     def _combine_uploads(self, inputs: RoundInputs, uploads: Uploads, is_replay: bool) -> None:
+        self._part = inputs.part
         # Small uploads are encoded together, which saves most of the NumPy calls.
         sites, step = inputs.site_indices, max(BATCH_CELL_COUNT // self._state.size, 1)
         batches = (sites[start : start + step] for start in range(0, len(sites), step))
@@ -245,7 +262,7 @@ class Aggregator:
 
     def _encode_slices(self, uploads: Uploads, sites: list[int]) -> list[Rows]:
         """Return what a cluster stores of the next `uploads`, those of `sites`, by shard."""
-        image_count, finding_count = self._state.shape
+        image_count, finding_count = self._part_state.shape
         values = np.vstack([next(uploads) for _ in sites])
         site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in sites]
         phases = np.repeat(site_phases, finding_count)
@@ -259,8 +276,8 @@ class Aggregator:
 
     def _combine_slices(self, inputs: RoundInputs, slices: list[Rows], is_replay: bool) -> None:
         step = self._shard_image_count
-        sample_indices = keys.select_sample_indices(
-            self.secret, inputs.round_number, self._image_keys, self.settings
+        sample_indices = partial_rounds.select_part_sample(
+            self.secret, inputs.round_number, self._image_keys, self.settings, inputs.part
         )
         sample = self._format.sample_slices(slices, step, sample_indices)
         statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
@@ -282,15 +299,19 @@ class Aggregator:
             [self._compute_vote_digest(slices, row) for row in range(len(sample))],
             parent_sha256 if self.round_number else None,
         )
-        state = np.empty_like(self._state)
+        state = np.empty_like(parent := self._part_state)
         for index, rows in enumerate(slices):
             votes, levels = self._format.read_tile(rows)
             shard = slice(index * step, (index + 1) * step)
             state[shard] = combine_shard(
-                inputs, statistics, noise_key, shard.start, votes, self._state[shard], levels
+                inputs, statistics, noise_key, shard.start, votes, parent[shard], levels
             )
             state[shard] = project_state(state[shard], inputs.settings)
-        last_round = inputs.round_number + self.settings.exclusion_round_count
+        if not inputs.part.is_whole:
+            is_withdrawn = partial_rounds.select_withdrawn_findings(self.rosters, self.settings)
+            part_rows = list_part_rows(inputs.part, len(self._state))
+            state = partial_rounds.merge_part_state(self._state, part_rows, state, is_withdrawn)
+        last_round = inputs.round_number + self.settings.exclusion_round_count * inputs.part.count
         self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
@@ -304,9 +325,9 @@ class Aggregator:
     def _list_first_release_findings(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows]
     ) -> set[int]:
-        step, findings = self._shard_image_count, set()
+        step, findings, state = self._shard_image_count, set(), self._part_state
         for index, rows in enumerate(slices):
-            parent_state = self._state[index * step : (index + 1) * step]
+            parent_state = state[index * step : (index + 1) * step]
             findings |= first_releases.list_first_release_findings(
                 inputs, statistics, parent_state, *self._format.read_tile(rows)
             )
@@ -315,7 +336,7 @@ class Aggregator:
     def _scan_slices(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
     ) -> list[tuple[int, int]]:
-        images, step, pairs = range(len(self._state)), self._shard_image_count, []
+        images, step, pairs = range(len(self._part_state)), self._shard_image_count, []
         scans = plan_scans(self.secret, inputs, statistics, self._format, len(images))
         for index, scan in scans.items():
             model = scan.fit_panel_model(sample[:, index])
@@ -332,10 +353,11 @@ class Aggregator:
     ) -> SiteStatistics:
         vote_format, step = self._format, self._shard_image_count
         labels = _convert_reference_labels(self.reference_labels, self._state.shape)
+        labels, parent = select_part_rows(self._part, labels), self._part_state
         analyses = []
         for index in range(self._state.shape[1]):
             votes, levels = vote_format.read_sample(sample[:, index])
-            finding = analysis.FindingSample(votes, self._state[sample_indices, index], levels)
+            finding = analysis.FindingSample(votes, parent[sample_indices, index], levels)
             if len(labelled_indices := np.flatnonzero(~np.isnan(labels[:, index]))):
                 reference = vote_format.sample_slices(
                     [rows[:, index] for rows in slices], step, labelled_indices, sample[:, index]

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.noise_schedule import BASE_VOTE_COUNT, FIRST_RELEASE_PRECISION, MAX_VOTE_COUNT
+from petrel.protocol.parts import WHOLE_SET, Part
 
 ALGORITHM_VERSION = 6
 COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5, 6)
@@ -48,6 +49,12 @@ class RoundInputs:
     """[site, finding]: the site is in a group that the collusion scan has limited."""
     image_shares: Sequence[float] | None = None
     """[site]: the share of the round's images that the scored proxy set has. None is 1 for all."""
+    part: Part = WHOLE_SET
+
+    @property
+    def cycle_number(self) -> int:
+        """It rises by 1 between two rounds that score the same image."""
+        return self.round_number // self.part.count
 
     @cached_property
     def min_vote_shares(self) -> NDArray[np.float64]:

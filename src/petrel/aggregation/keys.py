@@ -97,5 +97,6 @@ def derive_noise_key(
         vote_digests,
         parent_state_sha256,
         statistics.to_bytes(),
+        *([] if inputs.part.is_whole else [inputs.part]),
     ]
     return create_keyed_hasher(secret, "noise").update(msgspec.msgpack.encode(description)).digest()

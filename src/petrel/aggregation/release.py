@@ -73,7 +73,7 @@ def combine_shard(
 
     evidence = get_evidence(parent)
     is_retested = is_updated & has_quorum & ~is_verified
-    is_retested &= (evidence > 0) | (inputs.round_number % support.RETEST_PERIOD == 0)
+    is_retested &= (evidence > 0) | (inputs.cycle_number % support.RETEST_PERIOD == 0)
     residuals = tile.substitute_support(residuals, centers, is_retested, is_retest=True)
     precisions = [finding.precision for finding in findings]
     released, shifts, sensitivities = mechanism.add_noise(residuals, 0, precisions)

@@ -14,6 +14,7 @@ from petrel.aggregation.network_size import (
     choose_network_settings,
     compute_default_min_uploads,
 )
+from petrel.aggregation.partial_rounds import check_image_fraction
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.column_options import (
     finding_names_option,
@@ -113,6 +114,7 @@ def pass_task_definition(command: Callable[..., None]) -> Callable[..., None]:
                 image_count or DEFAULT_IMAGE_COUNT, finding_count or DEFAULT_FINDING_COUNT
             )
         aggregation = apply_label_type(settings.aggregation, label_type, len(proxy_set.findings))
+        check_image_fraction(proxy_set.image_count, settings)
         command(
             proxy_set=proxy_set,
             proxy_set_path=proxy_set_path,

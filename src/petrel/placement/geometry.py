@@ -51,3 +51,22 @@ class Geometry:
     def get_image_range(self, shard_index: int) -> range:
         start = shard_index * self.shard_image_count
         return range(start, min(start + self.shard_image_count, self.image_count))
+
+
+@dataclass(frozen=True)
+class StratumGeometry(Geometry):
+    """The rows of the whole set that the `part_shard_count` shards of a partial round span.
+
+    The last shard also gets a final stratum that has no row of the part.
+    """
+
+    part_shard_count: int = 1
+
+    @property
+    def shard_count(self) -> int:
+        return self.part_shard_count
+
+    def get_image_range(self, shard_index: int) -> range:
+        images = super().get_image_range(shard_index)
+        is_last = shard_index == self.shard_count - 1
+        return range(images.start, self.image_count) if is_last else images

@@ -10,9 +10,10 @@ from statistics import NormalDist
 
 import msgspec
 
-from petrel.protocol import noise_schedule
+from petrel.protocol import noise_schedule, privacy_cycles
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.messages import PrivacyParameters
+from petrel.protocol.parts import WHOLE_SET, Part
 
 MECHANISM = "clipped-weighted-sum+discrete-gaussian"
 REPORTED_VOTE_COUNTS = (1, 60, 120, 240, noise_schedule.MAX_VOTE_COUNT)
@@ -54,24 +55,31 @@ def describe_privacy(
     version: int,
     parent: PrivacyParameters | None,
     repeats_first_releases: bool = False,
+    part: Part = WHOLE_SET,
+    proxy_set_number: int = 0,
 ) -> PrivacyParameters:
     """Return the ledger up to teacher `version`; it depends on no vote and on no vote count.
 
     `rho` and `cumulative_rho` are the worst case over all cells. A cell that always had N counted
     votes has lost `discount_rho_N` less. So a loss that has no discount, such as that of version 2
     of the rule or of a lost history, counts in full for every cell. A version that
-    `repeats_first_releases` pays the reserved rho again.
+    `repeats_first_releases` pays the reserved rho again. One that updates only a `part` of the set
+    `proxy_set_number` may be prepaid (`privacy_cycles`).
     """
     previous = parent.parameters if parent else {}
     parameters = {
         "noise_sigma_logits": settings.noise_sigma_logits,
         "clip_radius_logits": settings.clip_radius_logits,
     }
+    precision = noise_schedule.get_update_precision(version)
+    update_rhos = {
+        _get_name("update_rho", count): _compute_pass_rho(settings, precision, count)
+        for count in REPORTED_VOTE_COUNTS
+    }
+    is_prepaid, cycle = privacy_cycles.advance_cycle(previous, part, proxy_set_number, update_rhos)
     rhos = {}
     for vote_count in REPORTED_VOTE_COUNTS:
-        update_rho = _compute_pass_rho(
-            settings, noise_schedule.get_update_precision(version), vote_count
-        )
+        update_rho = update_rhos[_get_name("update_rho", vote_count)]
         first_release_rho = noise_schedule.FIRST_RELEASE_PASS_COUNT * _compute_pass_rho(
             settings, noise_schedule.FIRST_RELEASE_PRECISION, vote_count
         )
@@ -80,7 +88,7 @@ def describe_privacy(
         reserved_rho = noise_schedule.MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
         reserved_rho = max(reserved_rho, parent_reserved_rho)
         charged_rho = 0.0 if repeats_first_releases else parent_reserved_rho
-        rhos[vote_count] = update_rho + (reserved_rho - charged_rho)
+        rhos[vote_count] = (0.0 if is_prepaid else update_rho) + (reserved_rho - charged_rho)
         parameters |= {
             _get_name("update_rho", vote_count): update_rho,
             _get_name("first_release_rho", vote_count): first_release_rho,
@@ -90,15 +98,15 @@ def describe_privacy(
             name = _get_name("discount_rho", vote_count)
             parameters[name] = previous.get(name, 0.0) + (rhos[1] - rhos[vote_count])
     parent_rho = parent.cumulative_rho if parent else 0.0
-    return PrivacyParameters(MECHANISM, parameters, rhos[1], parent_rho + rhos[1])
+    return PrivacyParameters(MECHANISM, parameters | cycle, rhos[1], parent_rho + rhos[1])
 
 
 def get_reserved_rho(privacy: PrivacyParameters) -> float:
-    """Return the part of `cumulative_rho` that pays for first releases which may still come.
+    """Return the part of `cumulative_rho` that pays for releases which may still come.
 
     Each history that continues from this version can make them, so each must pay for them.
     """
-    names = (_RESERVED_RHO_NAME, _VERSION_2_RESERVED_RHO_NAME)
+    names = (_RESERVED_RHO_NAME, _VERSION_2_RESERVED_RHO_NAME, privacy_cycles.PREPAID_RHO)
     return sum(privacy.parameters.get(name, 0.0) for name in names)
 
 

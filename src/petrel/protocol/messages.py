@@ -44,7 +44,10 @@ class ProxySetInfo(msgspec.Struct, frozen=True):
 
 
 class RoundInfo(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The open round or, if none is open, the next one. `privacy_settings` is by dotted name."""
+    """The open round or, if none is open, the next one. `privacy_settings` is by dotted name.
+
+    `part` is the ID of the part of the proxy set that a partial round scores.
+    """
 
     round: int
     state: Literal["open", "scheduled"]
@@ -54,6 +57,7 @@ class RoundInfo(msgspec.Struct, frozen=True, omit_defaults=True):
     privacy_settings: dict[str, Any] = {}
     signature: str = ""
     task: str = DEFAULT_TASK
+    part: str | None = None
 
 
 Salt = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})?$")]
@@ -90,7 +94,8 @@ class SiteStatus(SiteInfo, frozen=True):
     """Also what a job would otherwise ask in further requests before its upload.
 
     `receipt_signature` is that of the caller's newest receipt in the open or the previous round.
-    Unless `may_have_problems`, the site's report has no lasting problem.
+    Unless `may_have_problems`, the site's report has no lasting problem. `round_part` is the
+    `part` of the open round.
     """
 
     current_proxy_set: ProxySetInfo | None = None
@@ -100,6 +105,7 @@ class SiteStatus(SiteInfo, frozen=True):
     has_lost_history: bool = False
     receipt_signature: str | None = None
     may_have_problems: bool = True
+    round_part: str | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -23,15 +23,22 @@ a slightly higher one can begin the next window at once."""
 
 def get_privacy_settings(settings: Settings) -> dict[str, Any]:
     """Return the values by dotted name, as manifests and the current round carry them."""
+    values = _select_privacy_settings(settings)
+    if settings.round.image_fraction == 1:
+        del values["round.image_fraction"]
+    return values
+
+
+def _select_privacy_settings(settings: Settings) -> dict[str, Any]:
     values = flatten_settings(settings).items()
     return {name: value for name, value in values if not name.startswith(UNRELATED_PREFIXES)}
 
 
 def list_weakened_settings(previous: Settings, settings: Settings) -> list[str]:
-    previous_values = get_privacy_settings(previous)
+    previous_values = _select_privacy_settings(previous)
     return [
         name
-        for name, value in get_privacy_settings(settings).items()
+        for name, value in _select_privacy_settings(settings).items()
         if value != previous_values[name] and not _is_safe(name, previous_values[name], value)
     ]
 

@@ -89,6 +89,12 @@ class ReferenceLabels:
         labelled = CellMapping(positions, mapping.columns)
         return type(self)(image_indices, labelled.convert_cells(self.characters.T, UNLABELLED).T)
 
+    def select_rows(self, rows: NDArray[np.int64]) -> Self | None:
+        """Return the labels of the ascending `rows`, indexed within those; None if none has one."""
+        is_selected = np.isin(self.image_indices, rows)
+        indices = rows.searchsorted(self.image_indices[is_selected])
+        return type(self)(indices, self.characters[:, is_selected]) if len(indices) else None
+
     def count_labels(self, character: int) -> list[int]:
         return list(map(int, (self.characters == character).sum(axis=1)))
 

@@ -14,6 +14,7 @@ from msgspec import inspect
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.label_types import LABEL_SETTINGS
+from petrel.protocol.parts import MAX_PART_COUNT
 from petrel.protocol.tasks import DEFAULT_TASK
 
 MAX_DURATION_SECONDS = 366 * 86400
@@ -23,6 +24,7 @@ NEW_VALUE_RANGES: dict[str, tuple[float, float]] = {
     "aggregation.min_contributors": (2, 1_000_000),
     # The privacy loss divides by its square.
     "aggregation.noise_sigma_logits": (1e-6, 256),
+    "round.image_fraction": (1, 1),
     # A client that resumes an upload sends a GET and then a PATCH.
     "limits.requests_per_second": (2, 1_000_000),
     # It also applies to the body of the request that would raise it again.
@@ -42,6 +44,10 @@ class RoundSettings(msgspec.Struct, frozen=True):
     """None selects the quorum over all enrolled sites."""
     max_backlog: Count = 3
     """Uploads are refused while this many closed rounds await publication."""
+    image_fraction: Annotated[float, msgspec.Meta(ge=1 / MAX_PART_COUNT, le=1)] = 1.0
+    """The share of the images that a round scores; its reciprocal is rounded to an integer.
+    Uploads and scoring shrink in proportion, but labels follow the sites more slowly. Lower it if
+    the sites cannot score every image in one period (journal/partial-rounds.md)."""
 
 
 class StorageSettings(msgspec.Struct, frozen=True):

@@ -23,6 +23,7 @@ from petrel.metadata.rounds.queries import get_newest_round, get_settings
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.label_types import get_label_type
 from petrel.protocol.messages import ProxySetInfo
+from petrel.protocol.parts import parse_part_id
 from petrel.protocol.proxy_set import (
     CellMapping,
     Indices,
@@ -90,6 +91,11 @@ class ProxySets:
         """Return the set of the open round."""
         return self.get_set(get_newest_round(self._store.snapshot).proxy_set_number)
 
+    def get_round_part_id(self) -> str | None:
+        """Return the ID of the open round's part, or None if the round scores the whole set."""
+        part = get_newest_round(self._store.snapshot).part
+        return None if part.is_whole else part.format_id(self.get_current_set().id)
+
     def get_current_cell_count(self) -> int:
         return math.prod(self.get_current_set().shape)
 
@@ -107,6 +113,10 @@ class ProxySets:
     def find_set(self, proxy_set_id: str) -> ProxySet | None:
         """Sets with one ID have equal keys; return the newest of them."""
         return next((each for each in reversed(self.list_sets()) if each.id == proxy_set_id), None)
+
+    def find_whole_set(self, part_id: str) -> ProxySet | None:
+        """Like `find_set`, but also for the ID of a part."""
+        return self.find_set(parse_part_id(part_id)[0])
 
     def list_findings_by_key(self) -> list[str]:
         """Return every finding of any set, in the order that the indices of rosters refer to."""

@@ -1,7 +1,7 @@
 """What follows from a round's record and the cluster secret: shards, sample, layouts and keys."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 import numpy as np
@@ -9,14 +9,17 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
+from petrel.aggregation import partial_rounds
 from petrel.aggregation.network_size import compute_default_min_uploads
 from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
 from petrel.metadata.rounds.queries import RoundRule
-from petrel.placement.geometry import Geometry
+from petrel.placement.geometry import Geometry, StratumGeometry
 from petrel.placement.membership import Membership
 from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError
+from petrel.protocol.part_rows import list_part_rows
+from petrel.protocol.parts import WHOLE_SET, Part
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.protocol.vote_formats import VOTE_FORMATS
@@ -33,10 +36,33 @@ REFERENCE_LABELS_PURPOSE = "reference-labels"
 
 @dataclass(frozen=True)
 class RoundPlan:
+    """The image indices of `geometry` and `reference_labels` count only the rows of `part`."""
+
     geometry: Geometry
     placement: Placement
     proxy_set: ProxySet
     reference_labels: ReferenceLabels | None
+    part: Part = WHOLE_SET
+    part_rows: NDArray[np.int64] | None = field(default=None, compare=False)
+    """The rows of `proxy_set` that a partial round scores."""
+
+    @property
+    def teacher_geometry(self) -> Geometry:
+        """The rows of `proxy_set` that each shard's teacher slice has."""
+        if self.part.is_whole:
+            return self.geometry
+        size, count = self.geometry.shard_image_count * self.part.count, self.geometry.shard_count
+        return StratumGeometry(*self.proxy_set.shape, size, 0, part_shard_count=count)
+
+    def get_set_rows(self, image_indices: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the rows in `proxy_set` of images of `geometry`."""
+        return image_indices if self.part_rows is None else self.part_rows[image_indices]
+
+    def get_shard_rows(self, shard_index: int) -> slice | NDArray[np.int64]:
+        """Return the rows in `proxy_set` of the shard's images."""
+        images = self.geometry.get_image_range(shard_index)
+        indices = slice(images.start, images.stop)
+        return indices if self.part_rows is None else self.part_rows[indices]
 
 
 @dataclass(frozen=True)
@@ -97,10 +123,11 @@ class RoundPlanner:
             round_.reference_labels_id,
             round_.algorithm_version,
             tuple(self._get_regions(round_.membership.node_ids).items()),
+            round_.part,
         )
 
     async def load_sample_indices(self, round_: Round) -> NDArray[np.int64]:
-        """Return the rows of the round's secret sample. Raises ApiError."""
+        """Return the round's secret sample, as images of its geometry. Raises ApiError."""
         if (indices := self._samples.get(round_.number)) is None:
             indices = await self._sample_loads.run(
                 round_.number, partial(self._select_sample, round_)
@@ -111,11 +138,12 @@ class RoundPlanner:
     async def _select_sample(self, round_: Round) -> NDArray[np.int64]:
         proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
         return await run_on_cpu(
-            aggregation.select_sample_indices,
+            partial_rounds.select_part_sample,
             self._keyring.get_secret(round_.number),
             round_.number,
             await self._proxy_sets.read_image_keys(proxy_set),
             round_.settings.aggregation,
+            round_.part,
             round_.algorithm_version,
         )
 
@@ -166,22 +194,30 @@ class RoundPlanner:
         reference_labels_id: str | None,
         algorithm_version: int,
         regions: tuple[tuple[int, str], ...],
+        part: Part,
     ) -> RoundPlan:
         proxy_set = self._proxy_sets.get_set(proxy_set_number)
         image_count, finding_count = proxy_set.shape
         vote_format = VOTE_FORMATS[code_table_version]
-        shard_image_count = vote_format.get_shard_image_count(image_count, finding_count, settings)
         labels = self._load_reference_labels(reference_labels_id) if reference_labels_id else None
+        sample_size = partial_rounds.get_part_sample_size(
+            image_count, settings, part, algorithm_version
+        )
+        if (rows := None if part.is_whole else list_part_rows(part, image_count)) is not None:
+            image_count, labels = len(rows), labels.select_rows(rows) if labels else None
+        shard_image_count = vote_format.get_shard_image_count(
+            image_count, finding_count, partial_rounds.limit_shard_size(settings, part)
+        )
         geometry = Geometry(
             image_count,
             finding_count,
             shard_image_count,
-            aggregation.get_sample_size(image_count, settings, algorithm_version),
+            sample_size,
             vote_format,
             len(labels.image_indices) if labels else 0,
         )
         placement = Placement(membership, dict(regions), geometry.shard_count)
-        return RoundPlan(geometry, placement, proxy_set, labels)
+        return RoundPlan(geometry, placement, proxy_set, labels, part, rows)
 
     def _load_reference_labels(self, labels_id: str) -> ReferenceLabels:
         if (encrypted := self._find_encrypted_labels(labels_id)) is None:

@@ -10,6 +10,7 @@ from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.access.revoked_tokens import list_revoked_tokens
 from petrel.metadata.records import Principal
+from petrel.metadata.rounds.parts import check_fraction_of_sets
 from petrel.metadata.rounds.queries import get_enrolled_sites, get_newest_round, get_settings
 from petrel.metadata.teachers.publication import get_latest_version, prune_versions
 from petrel.protocol.errors import ConflictError
@@ -86,6 +87,7 @@ def change_settings(
     if settings == previous:
         return
     check_task_settings(transaction.snapshot.task, settings)
+    check_fraction_of_sets(transaction, settings)
     if settings.aggregation != previous.aggregation:
         next_number = get_newest_round(transaction.snapshot).number + 1
         site_count = len(get_enrolled_sites(transaction.snapshot, next_number))

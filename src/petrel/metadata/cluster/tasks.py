@@ -4,6 +4,7 @@ from datetime import datetime
 
 from msgspec.structs import replace
 
+from petrel.aggregation.partial_rounds import check_image_fraction
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
@@ -37,6 +38,7 @@ def add_task(
     aggregation = apply_label_type(settings.aggregation, request.label_type, finding_count)
     settings = replace(settings, aggregation=aggregation)
     check_task_settings(name, settings)
+    check_image_fraction(request.proxy_set.image_count, settings)
     stored = transaction.get(records.TASKS, name)
     if stored == task and view.get(records.SETTINGS) == settings:
         return

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
+from petrel.aggregation.partial_rounds import check_image_fraction
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
@@ -14,6 +15,7 @@ from petrel.metadata.access.enrolment import read_newest_round
 from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.metadata.proxy_sets.reference_labels import store_reference_labels
 from petrel.metadata.records import ProxySet, ReferenceLabelSet, Round
+from petrel.metadata.rounds.queries import get_settings
 from petrel.metadata.teachers.publication import require_current_copies
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.operator.proxy_set_updates import ProxySetChange
@@ -118,6 +120,8 @@ def add_successor(
         raise ConflictError("the previous update took effect meanwhile; repeat the command")
     if transaction.get(records.NEXT_REFERENCE_LABELS) != labels.previous:
         raise ConflictError("the reference labels changed meanwhile; repeat the command")
+    transaction.require_unchanged(records.SETTINGS)
+    check_image_fraction(successor.image_count, get_settings(transaction.snapshot))
     _put_proxy_set(transaction, replace(successor, first_round=first_round), acknowledgements)
     origin = replace(labels.origin, round_number=first_round - 1)
     store_reference_labels(transaction, labels.converted, labels.encrypted_labels, origin)

@@ -10,6 +10,7 @@ from petrel.etcd.transaction import Table
 from petrel.placement.membership import Membership
 from petrel.protocol.messages import RoundState
 from petrel.protocol.operator.rounds import Pause
+from petrel.protocol.parts import Part, get_part_count
 from petrel.protocol.settings import Settings
 
 UNRECORDED_MEMBERSHIP = Membership(0, ())
@@ -51,6 +52,11 @@ class Round(Struct, frozen=True):
     retry_extension_count: int = field(default=0, name="retry_credit_count")
     """The outages of the window that have moved `deadline` by more than their known duration."""
     is_scan_skipped: bool = False
+    part_index: int = 0
+
+    @property
+    def part(self) -> Part:
+        return Part(self.part_index, get_part_count(self.settings.round.image_fraction))
 
     @property
     def window_start(self) -> datetime:

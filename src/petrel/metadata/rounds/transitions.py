@@ -15,6 +15,7 @@ from petrel.metadata.cluster.membership import get_membership
 from petrel.metadata.records import Closure, Round
 from petrel.metadata.recovery.high_water_marks import get_next_round
 from petrel.metadata.rounds import schedule
+from petrel.metadata.rounds.parts import choose_part_index
 from petrel.metadata.rounds.queries import (
     RoundRule,
     count_resumable_uploads,
@@ -78,6 +79,7 @@ def create_round(
         membership=membership,
         reference_labels_id=label_set.id if label_set else None,
         proxy_set_number=max(map(int, transaction.get_all(records.PROXY_SETS)), default=0),
+        part_index=choose_part_index(previous, settings, _is_closed(transaction, previous)),
     )
     transaction.put(records.ROUNDS, number, round_)
     return round_
@@ -154,6 +156,13 @@ def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
 def _get_previous_round(snapshot: Snapshot, number: int) -> Round | None:
     """Round numbers skip those of a lost history."""
     return next((r for r in reversed(list_rounds(snapshot)) if r.number < number), None)
+
+
+def _is_closed(transaction: Transaction, round_: Round | None) -> bool:
+    """Whether `transaction` closes the round, instead of abandoning it."""
+    writes = transaction.get_writes(records.ROUNDS)
+    written = writes.get(str(round_.number)) if round_ else None
+    return written is not None and written.awaits_publication
 
 
 def _is_close_due(

@@ -112,7 +112,8 @@ class UploadChecker:
             return
         shards = feedback.select_checked_shards(geometry, number)
         images = np.concatenate([geometry.get_image_range(i).start + each for i, each in shards])
-        teacher_codes = (await read_teacher_rows(self.codes, manifest, images)).tobytes()
+        rows = workspace.plan.get_set_rows(images)
+        teacher_codes = (await read_teacher_rows(self.codes, manifest, rows)).tobytes()
         streaks = dict(await self._read_streaks(snapshot))
 
         async def check_batch(node_index: int, batch_index: int) -> list[Diagnosis]:

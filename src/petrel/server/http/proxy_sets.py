@@ -116,6 +116,7 @@ class ProxySetHandlers:
             has_lost_history=self.store.snapshot.count_records(records.LOST_HISTORIES) > 0,
             receipt_signature=self._find_receipt_signature(caller.name),
             may_have_problems=may_have_problems,
+            round_part=self.proxy_sets.get_round_part_id(),
         )
 
     def _find_receipt_signature(self, site_name: str) -> str | None:

@@ -28,6 +28,7 @@ from petrel.server.http.responses import (
 from petrel.server.http.round_delays import describe_round
 from petrel.server.http.routes import route
 from petrel.server.http.uploads import IdempotencyKey, RoundNumber, check_idempotency_key
+from petrel.server.proxy_sets import ProxySets
 
 RECEIPT_RESPONSES = {200: Content("The receipt, with `teacher_version` once published.", Receipt)}
 
@@ -38,6 +39,7 @@ class RoundHandlers:
     receipts: Receipts
     keys: ClusterKeys
     get_time: Callable[[], datetime]
+    proxy_sets: ProxySets
 
     @route(
         "GET", "/v1/rounds/current", ALL_ROLES, responses={200: Content("The round.", RoundInfo)}
@@ -45,6 +47,7 @@ class RoundHandlers:
     async def get_current_round(self) -> web.Response:
         """The round that accepts uploads; `scheduled` until its window begins."""
         current = _describe_current_round(self.store.snapshot, self.get_time())
+        current = msgspec.structs.replace(current, part=self.proxy_sets.get_round_part_id())
         return create_json_response(self.keys.sign_document(current))
 
     @route("GET", "/v1/rounds/{round}/receipt", SITES, responses=RECEIPT_RESPONSES)

@@ -38,7 +38,7 @@ IdempotencyKey = Annotated[
 ]
 KeyHeader = Annotated[IdempotencyKey, Header(messages.IDEMPOTENCY_KEY_HEADER)]
 ProxySetHeader = Annotated[
-    str, Header(messages.PROXY_SET_HEADER), "The `id` of the body's proxy set."
+    str, Header(messages.PROXY_SET_HEADER), "The `id` of the body's proxy set or part."
 ]
 ScoredSetHeader = Annotated[
     str | None,
@@ -148,7 +148,7 @@ class UploadHandlers:
         )
         set_ids = filter(None, [proxy_set_id, scored_set_id])
         is_open = get_newest_round(self.store.snapshot).number == round
-        if not (is_open and all(map(self.proxy_sets.find_set, set_ids))):
+        if not (is_open and all(map(self.proxy_sets.find_whole_set, set_ids))):
             await confirm_caller()
         try:
             started = await start_upload()
@@ -238,7 +238,7 @@ class UploadHandlers:
         media_type = request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
         body = BodyDescription(media_type, length, sha256, proxy_set_id, is_resumable)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
-        scored = self.proxy_sets.find_set(scored_set_id) if scored_set_id else None
+        scored = self.proxy_sets.find_whole_set(scored_set_id) if scored_set_id else None
         number = scored.number if scored else None
         upload = UploadRequest(
             caller.name, caller.token_sha256, round_number, key, key_digests, number

@@ -145,7 +145,7 @@ def _create_handlers(
             keyring,
             services.publishing.upload_checker,
         ),
-        RoundHandlers(store, services.catalog.receipts, services.core.keys, get_time),
+        RoundHandlers(store, services.catalog.receipts, services.core.keys, get_time, proxy_sets),
         UploadHandlers(
             store,
             services.uploads.gateway,

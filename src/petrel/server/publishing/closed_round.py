@@ -7,6 +7,8 @@ import numpy as np
 
 from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.inputs import ALGORITHM_VERSION, COMPATIBLE_ALGORITHM_VERSIONS
+from petrel.aggregation.levels import Mask
+from petrel.aggregation.partial_rounds import select_withdrawn_findings
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Closure, Round, SavedUpload
@@ -30,6 +32,8 @@ class ClosedRound:
     round: Round
     uploads: list[SavedUpload]
     inputs: RoundInputs
+    is_withdrawn: Mask | None = None
+    """[finding], in a partial round: the other parts lose their labels too."""
 
     def has_inputs_of(self, other: "ClosedRound") -> bool:
         """Return whether every finding has the same analysis in both, for one parent version."""
@@ -72,12 +76,7 @@ def apply_closure(
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
     site_indices = [upload.site_index for upload in ordered]
     finding_count = len(closure.fault_budgets)
-    size = -(-finding_count // 8)
-    masks = b"".join(
-        closure.get_vote_mask(index).to_bytes(size, "little") for index in site_indices
-    )
-    rows = np.frombuffer(masks, np.uint8).reshape(-1, size)
-    may_vote = np.unpackbits(rows, axis=1, count=finding_count, bitorder="little").view(np.bool_)
+    may_vote = _unpack_masks(list(map(closure.get_vote_mask, site_indices)), finding_count)
     is_limited = np.zeros_like(may_vote)
     finding_keys = get_finding_keys(snapshot, round_)
     ordinal = get_round_ordinal(snapshot, number)
@@ -95,8 +94,20 @@ def apply_closure(
         closure.fault_budgets,
         is_limited,
         [upload.image_share for upload in ordered],
+        round_.part,
     )
-    return ClosedRound(round_, ordered, inputs)
+    if round_.part.is_whole:
+        return ClosedRound(round_, ordered, inputs)
+    rosters = _unpack_masks([int(m, 16) for m in closure.roster_masks.values()], finding_count)
+    return ClosedRound(round_, ordered, inputs, select_withdrawn_findings(rosters, inputs.settings))
+
+
+def _unpack_masks(masks: list[int], finding_count: int) -> Mask:
+    """Return [site, finding]."""
+    size = -(-finding_count // 8)
+    content = b"".join(mask.to_bytes(size, "little") for mask in masks)
+    rows = np.frombuffer(content, np.uint8).reshape(-1, size)
+    return np.unpackbits(rows, axis=1, count=finding_count, bitorder="little").view(np.bool_)
 
 
 def require_algorithm_version(algorithm_version: int) -> None:

@@ -6,7 +6,10 @@ from petrel import aggregation
 from petrel.aggregation import AggregationSettings, RoundInputs, SiteStatistics
 from petrel.aggregation.collusion_scan import first_releases
 from petrel.aggregation.distributions import project_state
+from petrel.aggregation.levels import Mask
+from petrel.aggregation.partial_rounds import merge_part_state
 from petrel.aggregation.state import State
+from petrel.protocol.proxy_set import Indices
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.protocol.vote_formats import MigratedFourBitFormat, VoteFormat
 from petrel.protocol.votes import Rows
@@ -86,3 +89,15 @@ def combine_findings(
 def encode_shard(state: State, parent_state: State, settings: AggregationSettings) -> TeacherSlice:
     """The states have every finding, which the projection of a row needs."""
     return encode_slice(project_state(state, settings), parent_state)
+
+
+def encode_strata(
+    state: State,
+    parent_state: State,
+    settings: AggregationSettings,
+    rows: Indices,
+    is_withdrawn: Mask,
+) -> TeacherSlice:
+    """Like `encode_shard`, for a partial round: `state` has only the `rows` of `parent_state`."""
+    merged = merge_part_state(parent_state, rows, project_state(state, settings), is_withdrawn)
+    return encode_slice(merged, parent_state)

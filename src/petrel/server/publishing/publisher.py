@@ -28,6 +28,7 @@ from petrel.placement.membership import Membership
 from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.part_rows import select_part_rows
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
@@ -184,9 +185,8 @@ class Publisher:
         """Return [shard, finding] of the parent's state."""
         geometry, proxy_set = workspace.plan.geometry, workspace.plan.proxy_set
         parent = await self._parents.load_state(parent_version, proxy_set.number)
-        return await run_on_cpu(
-            select_least_released_cells, parent.cells, geometry.shard_image_count
-        )
+        cells = await run_on_cpu(select_part_rows, workspace.plan.part, parent.cells)
+        return await run_on_cpu(select_least_released_cells, cells, geometry.shard_image_count)
 
     async def _list_first_release_findings(
         self,
@@ -278,6 +278,8 @@ class Publisher:
             parent.version + 1 if parent else 1,
             parent.privacy if parent else None,
             is_state_lost,
+            inputs.part,
+            closed.round.proxy_set_number,
         )
         return Manifest(
             cluster_id=self._config.cluster_id,

@@ -181,7 +181,7 @@ class RoundJobs:
             plan.geometry.vote_format,
             request.parent_version + 1,
             index,
-            parent.cells[sample_indices, index],
+            parent.cells[plan.get_set_rows(sample_indices), index],
             plan.reference_labels,
         )
         analysis = await workspace.run_on_sample(index, computations.analyze_finding, job)
@@ -225,8 +225,16 @@ class RoundJobs:
         parts = await workspace.run_on_tile(
             shard_index, computations.combine_findings, shared, images.start, cells
         )
-        return await workspace.tiles.pool.run_job(
-            computations.encode_shard, np.hstack(parts), cells, workspace.closed.inputs.settings
+        plan, pool, state = workspace.plan, workspace.tiles.pool, np.hstack(parts)
+        settings = workspace.closed.inputs.settings
+        if (is_withdrawn := workspace.closed.is_withdrawn) is None:
+            return await pool.run_job(computations.encode_shard, state, cells, settings)
+        parent = await self._parents.load_state(key.parent_version, plan.proxy_set.number)
+        strata = plan.teacher_geometry.get_image_range(shard_index)
+        rows = plan.get_set_rows(np.arange(images.start, images.stop)) - strata.start
+        cells = parent.cells[strata.start : strata.stop]
+        return await pool.run_job(
+            computations.encode_strata, state, cells, settings, rows, is_withdrawn
         )
 
     async def _load_shard_inputs(
@@ -235,8 +243,7 @@ class RoundJobs:
         require_algorithm_version(key.algorithm_version)
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
         parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
-        images = workspace.plan.geometry.get_image_range(shard_index)
-        return shared, parent.cells[images.start : images.stop]
+        return shared, parent.cells[workspace.plan.get_shard_rows(shard_index)]
 
     async def _load_inputs(
         self, workspace: RoundWorkspace, key: BuildKey

@@ -298,7 +298,7 @@ def _describe_limits(
 ) -> list[LimitedGroup]:
     """The order is fixed, because it decides which groups `seal_groups` leaves out."""
     keys, ordinal = get_finding_keys(snapshot, round_), get_round_ordinal(snapshot, round_.number)
-    last_round = ordinal + round_.settings.aggregation.exclusion_round_count
+    last_round = ordinal + round_.settings.aggregation.exclusion_round_count * round_.part.count
     return [
         LimitedGroup(last_round, keys[index], build_site_mask(site_indices), image_count)
         for index in sorted(groups)

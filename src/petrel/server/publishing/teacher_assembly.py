@@ -62,6 +62,7 @@ class TeacherAssembly:
         """By shard index: this node's computing and sending of the slice."""
         self._key = key
         self._geometry = plan.geometry
+        self._teacher_geometry = plan.teacher_geometry
         self._proxy_set_number = plan.proxy_set.number
         self._parents = parents
         self._blobs = blobs
@@ -159,7 +160,7 @@ class TeacherAssembly:
 
     async def _create_builder(self) -> "TeacherBuilder":
         parent = await self._parents.load_state(self._key.parent_version, self._proxy_set_number)
-        return await run_on_disk(TeacherBuilder, self._geometry, parent, self._blobs.store)
+        return await run_on_disk(TeacherBuilder, self._teacher_geometry, parent, self._blobs.store)
 
     async def _write_file(
         self, creation: Awaitable["TeacherBuilder"], kind: BlobKind

@@ -29,6 +29,9 @@ from petrel.protocol.errors import (
     StorageFullError,
 )
 from petrel.protocol.messages import PROXY_SET_HEADER, UploadProgress
+from petrel.protocol.part_rows import select_part_rows
+from petrel.protocol.parts import parse_part_id
+from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, create_upgrade_error, get_max_body_size
 from petrel.protocol.votes import get_rounding_phase
 from petrel.rpc.peers import Peers
@@ -397,8 +400,17 @@ class Gateway:
         plan, proxy_set = self._planner.get_plan(round_), self._find_proxy_set(body)
         image_count, finding_count = proxy_set.shape
         mapping = None
-        if proxy_set.id != plan.proxy_set.id:
+        if not parse_part_id(body.proxy_set_id or "")[1].is_whole:
+            if body.proxy_set_id != (expected_id := plan.part.format_id(plan.proxy_set.id)):
+                raise ApiError(
+                    ErrorCode.PROXY_SET_MISMATCH,
+                    f"the upload has the images of {body.proxy_set_id}, but round {round_.number} "
+                    f"scores {expected_id}; score those of `petrel proxy-set export --round`",
+                )
+            image_count = plan.geometry.image_count
+        elif proxy_set.id != plan.proxy_set.id or not plan.part.is_whole:
             mapping = await self._proxy_sets.load_mapping(proxy_set, plan.proxy_set)
+            mapping = CellMapping(select_part_rows(plan.part, mapping.rows), mapping.columns)
         return StoragePlan(
             self._planner.describe_attempt(round_, site.index, attempt),
             self._keyring.get_secret(round_.number),
@@ -417,7 +429,7 @@ class Gateway:
         try:
             async with lock if state.plan.mapping is None else self._conversion_lock:
                 body = await attempt.writer.finish_body(attempt.id)
-            proxy_set_id = self._find_proxy_set(attempt.body).id
+            proxy_set_id = attempt.body.proxy_set_id or self._find_proxy_set(attempt.body).id
             return await self._saver.commit_upload(
                 request, state.site_index, proxy_set_id, sha256, state.plan.upload, body
             )
@@ -432,7 +444,7 @@ class Gateway:
         current = self._proxy_sets.get_current_set()
         if body.proxy_set_id is None:
             return current
-        if (proxy_set := self._proxy_sets.find_set(body.proxy_set_id)) is None:
+        if (proxy_set := self._proxy_sets.find_whole_set(body.proxy_set_id)) is None:
             raise ApiError(
                 ErrorCode.PROXY_SET_MISMATCH,
                 f"{PROXY_SET_HEADER} names no set of this cluster; expected {current.id}",

@@ -19,7 +19,7 @@ class BodyDescription:
     length: int | None
     sha256: str | None
     proxy_set_id: str | None = None
-    """The set whose order the body has. None is the open round's."""
+    """The set or the part whose order the body has. None is the open round's."""
     is_resumable: bool = False
 
 
@@ -34,7 +34,7 @@ class StoragePlan:
     body_geometry: Geometry
     rounding_phase: int = 0
     mapping: CellMapping | None = None
-    """From the body's proxy set to the round's, if they differ."""
+    """From the body's proxy set to the round's set or part, if they differ."""
     recoverable_stripe_size: int | None = None
     """The slices per stripe of an earlier attempt whose stripes this one may reuse."""
 

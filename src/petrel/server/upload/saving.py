@@ -15,6 +15,7 @@ from petrel.metadata.rounds import attempts
 from petrel.metadata.rounds.attempts import AlreadySaved, UploadRequest
 from petrel.protocol.errors import ApiError, ErrorCode, OutcomeUnconfirmedError
 from petrel.protocol.messages import Receipt
+from petrel.protocol.parts import parse_part_id
 from petrel.protocol.sparse_votes import (
     describe_sparse_findings,
     select_sparse_findings,
@@ -72,10 +73,10 @@ class UploadSaver:
             proxy_set_id,
             sha256,
             self._get_time(),
-            None if current.id == proxy_set_id else current.id,
+            None if current.id == parse_part_id(proxy_set_id)[0] else current.id,
             history_id=get_history_id(self._store.snapshot),
         )
-        scorable_count = current.image_count * max(image_share, MIN_IMAGE_SHARE)
+        scorable_count = upload.layout.geometry.image_count * max(image_share, MIN_IMAGE_SHARE)
         sparse = select_sparse_findings(current.findings, body.vote_counts, scorable_count)
         unsigned = replace(
             unsigned, sparse_findings=tuple(sparse), warning=describe_sparse_findings(sparse)
@@ -125,7 +126,7 @@ class UploadSaver:
         sets = self._proxy_sets
         number = request.scored_set_number
         scored = sets.get_scored_set(request.site_name) if number is None else sets.get_set(number)
-        candidates = scored, sets.find_set(proxy_set_id)
+        candidates = scored, sets.find_whole_set(proxy_set_id)
         return min([(await sets.load_image_share(s, current), s.number) for s in candidates if s])
 
     async def find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:

@@ -86,6 +86,10 @@ def describe_finding(
         if not settings.has_classes and _has_quorum_on_smaller_roster(counts, quorum, settings):
             remedies.append(ROSTER_REMEDY)
     remedy = " ".join(remedies).format(round=round_.number)
+    if eligible_count >= quorum and not round_.part.is_whole:
+        count = round_.part.count
+        detail = f"A round labels 1/{count} of the images. If every part has had a round: {detail}"
+        remedy = f"Publish {count} rounds on this proxy set. If the gap remains: {remedy}"
     return FindingReport(
         finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy
     )

@@ -8,6 +8,7 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
+from petrel.aggregation.partial_rounds import check_image_fraction
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
@@ -159,6 +160,7 @@ class ProxySetUpdateHandlers:
             get_newest_round(snapshot),
             get_settings(snapshot).aggregation,
         )
+        check_image_fraction(successor.record.image_count, get_settings(snapshot))
         await planner.check_scored_sets(snapshot, successor)
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
         label_set, encrypted = await self._convert_labels(snapshot, origin, successor)
