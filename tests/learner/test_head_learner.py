@@ -13,6 +13,7 @@ from petrel.learner.labels import read_label_table
 from petrel.learner.sources import find_model
 from petrel.learner.validation import select_validation_rows
 from petrel.protocol.codes import encode_by_finding
+from petrel.protocol.parts import Part
 from petrel.protocol.proxy_set import compute_proxy_set_id, join_image_ids
 from petrel.tables.options import ColumnOptions
 from tests.learner.inputs import FINDINGS, write_backbone, write_images, write_table
@@ -109,3 +110,11 @@ def test_validation_labels_do_not_affect_the_votes(site):
     learner = site.create_learner()
     assert np.array_equal(learner.predict(site.proxy_set), votes)
     assert learner.evaluate().score == pytest.approx(1 - score)
+
+
+def test_part_gets_the_scores_of_its_rows_without_new_features(site):
+    learner, part = site.create_learner(), site.proxy_set.select_part(Part(1, 4))
+    expected = learner.predict(site.proxy_set)[part.whole_set_rows]
+    data = learner._data
+    np.testing.assert_allclose(learner.predict(part), expected, atol=1e-3)
+    assert learner._data is data

@@ -55,12 +55,14 @@ proxy_set.add_command(fetch)
     help="The CSV file to write. Default: standard output.",
 )
 @click.option("--newest", "is_newest", is_flag=True, help="The set of the next round.")
+@click.option("--round", "is_round", is_flag=True, help="Only the images of the open round.")
 @click.option("--id", "set_id", metavar="ID", help="Any set of `petrel proxy-set list`.")
 @pass_client(retry_seconds=10)
 def export(
     client: Client,
     output_path: Path | None,
     is_newest: bool,
+    is_round: bool,
     set_id: str | None,
     as_json: bool,
 ) -> None:
@@ -69,9 +71,12 @@ def export(
     Its rows and columns are in the order that arrays use. By default, it has the set that the
     site last scored.
     """
-    if is_newest and set_id:
-        raise click.UsageError("expected at most one of --newest and --id")
-    current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(set_id)
+    if is_newest + is_round + bool(set_id) > 1:
+        raise click.UsageError("expected at most one of --newest, --round and --id")
+    if is_round:
+        current = client.get_round_proxy_set()
+    else:
+        current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(set_id)
     summary = _summarize_set(current)
     if not as_json:
         click.echo(f"Name this set with `--proxy-set-id {current.id}`.", err=True)

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.parts import parse_part_id
 
 NAMING_REMEDY = "pass proxy_set_id in Python, or --proxy-set-id to a command"
 
@@ -50,7 +51,7 @@ class Enrolment(msgspec.Struct, frozen=True):
         return any(each.id == proxy_set_id for each in later_sets)
 
     def list_warnings(self, used_set_id: str) -> list[str]:
-        if used_set_id == self.newest_set_id or self.site is None:
+        if parse_part_id(used_set_id)[0] == self.newest_set_id or self.site is None:
             return []
         return [
             "The cluster has a new proxy set, and this site abstains on what it adds. Score "

@@ -22,6 +22,7 @@ from petrel.client.state import StateDirectory
 from petrel.client.uploads.records import add_missing_salts
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import ProxySetInfo, SiteInfo, SiteStatus
+from petrel.protocol.parts import parse_part_id
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.signing_keys import find_cluster_authority
 
@@ -42,12 +43,19 @@ class EnrolmentReader:
     def __init__(self, transport: Transport, state: StateDirectory, token: str) -> None:
         self.status: SiteStatus | None = None
         """The cluster's answer to the last refresh, if there was one."""
+        self.listed_part_ids: set[str] = set()
+        """The parts whose image IDs the caller has requested since its last upload."""
         self._transport = transport
         self._state = state
         self._path = state.get_token_path(token)
         self._proxy_set: ProxySet | None = None
         self._mappings: dict[tuple[str, str], CellMapping] = {}
         self._image_id_lists: ReturnedIdLists = {}
+
+    @property
+    def round_part_id(self) -> str | None:
+        """The ID of the open round's part at the last refresh, if that round is partial."""
+        return self.status.round_part if self.status else None
 
     def read_stored(self) -> Enrolment | None:
         """Return the record for offline use. The site's survives a rotation of the token."""
@@ -108,6 +116,15 @@ class EnrolmentReader:
         return self._proxy_set
 
     def _read_set(self, proxy_set_id: str) -> ProxySet:
+        whole_id, part = parse_part_id(proxy_set_id)
+        if not part.is_whole:
+            cached = self._proxy_set and (self._proxy_set.whole_set or self._proxy_set)
+            whole_set = cached if cached and cached.id == whole_id else self._read_set(whole_id)
+            subset = whole_set.select_part(part)
+            subset.share_image_ids(self._image_id_lists)
+            return subset
+        if self._proxy_set and (whole := self._proxy_set.whole_set) and whole.id == whole_id:
+            return whole
         stored = self.read_stored()
         infos = [*stored.lost_sets, *stored.proxy_sets, stored.proxy_set] if stored else []
         info = (

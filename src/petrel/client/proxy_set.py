@@ -3,7 +3,7 @@
 import csv
 import io
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, replace
 from functools import cached_property
 from itertools import repeat
 from typing import Any
@@ -24,7 +24,14 @@ from petrel.client.state import StateDirectory
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.label_types import MULTILABEL, LabelType
 from petrel.protocol.messages import ProxySetInfo
-from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
+from petrel.protocol.part_rows import list_part_rows
+from petrel.protocol.parts import Part
+from petrel.protocol.proxy_set import (
+    MAX_IMAGE_ID_BYTES,
+    CellMapping,
+    compute_proxy_set_id,
+    join_image_ids,
+)
 
 ReturnedIdLists = dict[str, tuple[list[str], Sequence[str]]]
 """By set ID, the caller's list and its original. They share their strings, so a comparison of the
@@ -55,11 +62,14 @@ class ProxySet:
     number: int = 0
     """Counts the cluster's sets from 0."""
     label_type: LabelType = MULTILABEL
+    whole_set: "ProxySet | None" = field(default=None, repr=False, compare=False)
+    """If these are the images of a partial round: the set that they are part of."""
+    whole_set_rows: NDArray[np.int64] | None = field(default=None, repr=False, compare=False)
+    """Their rows in `whole_set`."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy has its own `image_ids`, in the original order."""
-        fields = self.id, self.image_count, self.findings, self.image_id_file, self.number
-        return ProxySet, (*fields, self.label_type)
+        return ProxySet, tuple(getattr(self, each.name) for each in fields(self))
 
     @property
     def has_classes(self) -> bool:
@@ -114,8 +124,24 @@ class ProxySet:
             )
         return row_indices
 
+    def select_part(self, part: Part) -> "ProxySet":
+        return self.select_rows(list_part_rows(part, self.image_count), part.format_id(self.id))
+
+    def select_rows(self, rows: NDArray[np.int64], subset_id: str) -> "ProxySet":
+        image_ids = map(self.ordered_image_ids.__getitem__, rows.tolist())
+        return replace(
+            self,
+            id=subset_id,
+            image_count=len(rows),
+            image_id_file=join_image_ids(image_ids),
+            whole_set=self,
+            whole_set_rows=rows,
+        )
+
     def build_mapping(self, target: "ProxySet") -> CellMapping:
         """Return what converts this set's arrays to the order of `target`."""
+        if target.whole_set_rows is not None and target.whole_set == self:
+            return CellMapping(target.whole_set_rows, np.arange(len(self.findings)))
         rows = map(self._row_indices.get, target.ordered_image_ids, repeat(-1))
         columns = [self.findings.index(f) if f in self.findings else -1 for f in target.findings]
         return CellMapping(np.fromiter(rows, np.int32, target.image_count), np.array(columns))

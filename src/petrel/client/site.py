@@ -138,6 +138,20 @@ class Client:
         """Return the set of the next round."""
         return self._enrolments.load_set(self.get_enrolment().newest_set_id)
 
+    def get_round_proxy_set(self) -> ProxySet:
+        """Return the images that the open round scores: its set, or in a partial round a part.
+
+        The result's `id` names the order of an array, like that of any set.
+        """
+        enrolment = self.get_enrolment()
+        if part_id := self.get_current_round().part:
+            self._enrolments.listed_part_ids.add(part_id)
+        return self._enrolments.load_set(part_id or enrolment.round_set_id)
+
+    def get_round_image_ids(self) -> list[str]:
+        """Return the `image_ids` of `get_round_proxy_set`. The next upload may be their array."""
+        return self.get_round_proxy_set().image_ids
+
     def get_enrolment(self) -> Enrolment:
         """Describe the cluster's proxy sets, those that it has lost, and the site's last one."""
         return self._enrolments.refresh_enrolment()

@@ -70,9 +70,9 @@ class HeadLearner:
         self._heads: Heads | None = None
 
     def predict(self, proxy_set: ProxySet) -> Matrix:
-        data = self._update_data(proxy_set)
+        data = self._update_data(proxy_set.whole_set or proxy_set)
         head = data.trainer.fit_upload_head(self._get_teacher_head(data))
-        probabilities = data.proxy.compute_probabilities(head)
+        probabilities = data.proxy.compute_probabilities(head, proxy_set.whole_set_rows)
         probabilities[:, ~data.is_voted] = np.nan
         return probabilities
 

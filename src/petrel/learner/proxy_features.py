@@ -38,15 +38,17 @@ class ProxyFeatures:
         outputs = load_all_outputs(self._cache, files, len(image_ids), lambda block: block[:, :0])
         return not outputs.is_readable.any()
 
-    def compute_probabilities(self, head: Matrix) -> Matrix:
+    def compute_probabilities(self, head: Matrix, image_indices: Matrix | None = None) -> Matrix:
         """Return [image, finding], with NaN for an unreadable image or a NaN column of `head`."""
         weights = head.astype(np.float32)
-        probabilities = np.empty((len(self.features), head.shape[1]), np.float16)
-        for rows in iterate_blocks(len(self.features)):
-            logits = self.features[rows] @ weights
+        images = slice(None) if image_indices is None else image_indices
+        features = self.features[images]
+        probabilities = np.empty((len(features), head.shape[1]), np.float16)
+        for rows in iterate_blocks(len(features)):
+            logits = features[rows] @ weights
             if self.label_type == MULTILABEL:
                 probabilities[rows] = expit(logits)
             else:
                 probabilities[rows] = compute_distributions(logits, self.label_type)
-        probabilities[~self._is_readable] = np.nan
+        probabilities[~self._is_readable[images]] = np.nan
         return probabilities

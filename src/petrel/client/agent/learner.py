@@ -36,7 +36,11 @@ class Learner(Protocol):
     """
 
     def predict(self, proxy_set: ProxySet) -> Any:
-        """Return the scores on the proxy set, in any form that `upload_predictions` accepts."""
+        """Return the scores on the proxy set, in any form that `upload_predictions` accepts.
+
+        In a partial round, `proxy_set` has only the round's images. They are the rows
+        `whole_set_rows` of its `whole_set`, whose scores are accepted too.
+        """
 
     def distill(self, teacher: Teacher) -> None:
         """Train on the teacher and on private data."""

@@ -20,6 +20,7 @@ from petrel.client.agent.lineage import (
     filter_checkpoints,
 )
 from petrel.client.agent.model import CheckpointedModel
+from petrel.client.agent.round_images import expand_predictions, select_round_images
 from petrel.client.agent.set_selection import ProxySetSelector
 from petrel.client.agent.steps import (
     AgentMode,
@@ -96,6 +97,7 @@ class Agent:
         self._last_version = 0
         self._is_prepared = False
         self._predictions: Predictions | None = None
+        self._predicted_part_id: str | None = None
         self._finished_round_count = 0
         self._distill_error: str | None = None
         self._error: str | None = None
@@ -153,11 +155,13 @@ class Agent:
     def _run_voting_step(self, latest: Manifest | None, current: RoundInfo) -> None:
         number = self.state.round or current.round
         receipt = self._find_receipt(number, current)
+        if current.part != self._predicted_part_id:
+            self._predictions = None
         step = select_step(number, receipt, current, self._predictions is not None)
         self._write_health(step.value)
         match step:
             case Step.PREDICT:
-                self._predict_scores()
+                self._predict_scores(current.part)
             case Step.WAIT_FOR_WINDOW:
                 _wait_for_window(current)
             case Step.UPLOAD:
@@ -318,13 +322,16 @@ class Agent:
             self._directory.delete_descendants(self.state.lineage, lineage.latest.number)
         self._commit_state(lineage=lineage)
 
-    def _predict_scores(self) -> None:
+    def _predict_scores(self, part_id: str | None) -> None:
         self._repair_best()
         self._refresh_images()
         self._warnings = list_lasting_problems(self._client.transport)
         proxy_set = self._select_proxy_set()
         checkpoint = self.state.lineage.latest if self._uses_checkpoints else None
-        self._predictions = self._model.predict_scores(checkpoint, proxy_set)
+        if part_id is not None:
+            proxy_set = select_round_images(proxy_set, self._client.get_proxy_set(part_id))
+        self._predictions = expand_predictions(self._model.predict_scores(checkpoint, proxy_set))
+        self._predicted_part_id = part_id
 
     def _select_proxy_set(self) -> ProxySet:
         proxy_set, warning = self._set_selector.select_proxy_set()

@@ -17,8 +17,9 @@ from petrel.client.agent.directory import AgentDirectory
 from petrel.client.agent.learner import Evaluation, Learner, LearnerError, translate_learner_errors
 from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
 from petrel.client.agent.provenance import Origin, TeacherRecord
+from petrel.client.agent.round_images import load_round_scores
 from petrel.client.errors import PredictionError, StateError
-from petrel.client.predictions import Predictions, load_predictions
+from petrel.client.predictions import Predictions
 from petrel.client.proxy_set import ProxySet, ReturnedIdLists
 from petrel.client.teachers.teacher import Teacher
 from petrel.protocol.messages import Manifest
@@ -144,14 +145,15 @@ class CheckpointedModel:
     def predict_scores(self, checkpoint: Checkpoint | None, proxy_set: ProxySet) -> Predictions:
         """Without `checkpoint`, use the model that the learner has constructed."""
         # `distill` may shuffle the teacher's `image_ids`, or those of an earlier `predict`.
-        proxy_set = copy.copy(proxy_set)
-        proxy_set.share_image_ids(self._image_id_lists)
+        proxy_set = copy.deepcopy(proxy_set)
+        for each in filter(None, [proxy_set, proxy_set.whole_set]):
+            each.share_image_ids(self._image_id_lists)
         model = self._use_checkpoint(checkpoint) if checkpoint else nullcontext()
         with model, self._translate_errors("predict"):
             scores = self._learner.predict(proxy_set)
             try:
                 # The conversion of a lazy array runs the learner's code.
-                predictions = load_predictions(scores, proxy_set)
+                predictions = load_round_scores(scores, proxy_set)
                 predictions.require_unchanged_image_ids()
                 return predictions
             except PredictionError as error:

@@ -45,6 +45,8 @@ class Predictions:
     repeated_row_count: int = 0
     is_positional: bool = False
     """Whether the source lacked image IDs or finding names."""
+    scored_image_count: int | None = None
+    """Set if the site was to score only this many of the images, those of a partial round."""
 
     @property
     def codes(self) -> Codes:
@@ -66,7 +68,8 @@ class Predictions:
     def list_sparse_findings(self) -> list[str]:
         rows = self.probabilities.view(np.int16)
         counts = [int(np.count_nonzero(row & 0x7FFF <= ONE_BITS)) for row in rows]
-        return select_sparse_findings(self.proxy_set.findings, counts, rows.shape[1])
+        image_count = self.scored_image_count or rows.shape[1]
+        return select_sparse_findings(self.proxy_set.findings, counts, image_count)
 
     def list_warnings(self, approved_findings: Collection[str] | None = None) -> list[str]:
         """Describe what the upload leaves out, and what the cluster will ignore."""

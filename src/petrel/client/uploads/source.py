@@ -7,6 +7,7 @@ from petrel.client.array_order import NAMING_REMEDY, Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import PredictionError
 from petrel.client.predictions import Predictions, ReadOptions, load_predictions
+from petrel.protocol.parts import parse_part_id
 
 
 class PredictionSource:
@@ -33,13 +34,20 @@ class PredictionSource:
             self._loaded[proxy_set_id] = load_predictions(self._content, proxy_set, self._options)
         return self._loaded[proxy_set_id]
 
-    def read_predictions(self, enrolment: Enrolment) -> Predictions:
-        """Refuse an array whose set is neither named nor the only possible one."""
-        if self._set_id is not None:
-            predictions = self.read_on_set(self._set_id)
-        else:
-            predictions = self._read_on_fitting_set(enrolment)
-            if predictions.is_positional and (ambiguity := enrolment.describe_ambiguity()):
+    def read_predictions(self, enrolment: Enrolment, part_id: str | None = None) -> Predictions:
+        """Refuse an array whose set is neither named nor the only possible one.
+
+        The content may also have only the images of the round's part `part_id`.
+        """
+        named_id = self._set_id
+        set_ids = [named_id] if named_id else self._enrolments.list_candidate_set_ids(enrolment)
+        if part_id and (not named_id or named_id == parse_part_id(part_id)[0]):
+            set_ids.append(part_id)
+        predictions = self._read_on_fitting_set(set_ids)
+        if predictions.is_positional and predictions.proxy_set.id != named_id:
+            if predictions.proxy_set.id == part_id:
+                self._require_listed_part(part_id)
+            elif ambiguity := enrolment.describe_ambiguity():
                 raise PredictionError(ambiguity)
         if predictions is not self._content:  # The agent has checked its own, after `predict`.
             predictions.require_unchanged_image_ids()
@@ -50,11 +58,21 @@ class PredictionSource:
         """Whether the content has been valid on some set."""
         return bool(self._loaded) or isinstance(self._content, Predictions)
 
-    def _read_on_fitting_set(self, enrolment: Enrolment) -> Predictions:
+    def _require_listed_part(self, part_id: str | None) -> None:
+        """The parts have one shape, so an array may have the images of an earlier round."""
+        if self._enrolments.listed_part_ids != {part_id}:
+            self._enrolments.listed_part_ids.clear()
+            raise PredictionError(
+                "an array has no image IDs, and may have those of another round's part. Name the "
+                f"part that was scored: {NAMING_REMEDY}. `petrel proxy-set export --round` and "
+                "Client.get_round_proxy_set() give the open round's images and their ID"
+            )
+
+    def _read_on_fitting_set(self, set_ids: list[str]) -> Predictions:
         """Use the first set of which a table lacks the fewest rows. Its cells fit each alike."""
         results: list[Predictions] = []
         errors: dict[str, str] = {}
-        for set_id in self._enrolments.list_candidate_set_ids(enrolment):
+        for set_id in set_ids:
             try:
                 results.append(self.read_on_set(set_id))
             except PredictionError as error:

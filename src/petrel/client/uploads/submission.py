@@ -2,7 +2,9 @@
 
 import hashlib
 import logging
+import time
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -27,6 +29,7 @@ from petrel.client.state import StateDirectory
 from petrel.client.teachers.history import HistoryChecker
 from petrel.client.teachers.reader import TeacherOptions, TeacherReader
 from petrel.client.teachers.teacher import Teacher
+from petrel.client.uploads.receipts import look_up_receipt
 from petrel.client.uploads.records import (
     EARLIER_RUN_ADVICE,
     NOT_SAVED_NOTE,
@@ -39,10 +42,23 @@ from petrel.client.uploads.source import PredictionSource
 from petrel.client.uploads.superseded import SupersededUploads
 from petrel.client.uploads.transfer import UploadRecord
 from petrel.client.uploads.upload import PreparedUpload, build_body, upload_body
-from petrel.protocol.errors import PetrelError
+from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Receipt, SiteInfo, SiteStatus
+from petrel.protocol.parts import parse_part_id
 
 logger = logging.getLogger(__name__)
+
+
+def _require_scores_in_part(predictions: Predictions, converted: Predictions) -> None:
+    """An upload cannot be replaced, so the scores of another round's part must not be sent."""
+    finding_count = len(converted.proxy_set.findings)
+    if len(converted.list_abstained_findings()) == finding_count and len(
+        predictions.list_abstained_findings()
+    ) < len(predictions.proxy_set.findings):
+        raise PredictionError(
+            "the predictions have none of the round's images; score those of "
+            "`petrel proxy-set export --round`"
+        )
 
 
 class Submitter:
@@ -69,6 +85,55 @@ class Submitter:
         on_progress: ProgressCallback,
         on_receipt: ReceiptCallback,
     ) -> Receipt:
+        """Predictions on a whole set are encoded again if a round with another part opens first."""
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            remaining_seconds = max(0, deadline - time.monotonic())
+            try:
+                receipt = self._submit_predictions(
+                    source,
+                    round_number,
+                    remaining_seconds,
+                    should_validate,
+                    on_progress,
+                    on_receipt,
+                )
+            except NotSavedError as error:
+                if round_number is not None or not self._has_part_changed(error):
+                    raise
+            else:
+                self._enrolments.listed_part_ids.clear()
+                return receipt
+
+    def _has_part_changed(self, error: NotSavedError) -> bool:
+        cause, part_id = error.__cause__, self._enrolments.round_part_id
+        if isinstance(cause, ProblemError) and cause.code is ErrorCode.PROXY_SET_MISMATCH:
+            with suppress(PetrelError):
+                self._enrolments.refresh_enrolment()
+                return self._enrolments.round_part_id != part_id
+        return False
+
+    def _find_part_id(self, round_number: int | None) -> str | None:
+        """A repeated call for a round with a receipt must encode the part of that round."""
+        if (part_id := self._enrolments.round_part_id) and round_number is not None:
+            send_get = partial(self._transport.send_request, "GET")
+            with suppress(ProblemError):
+                receipt = look_up_receipt(send_get, round_number, self._transport.verifier).receipt
+                if receipt is not None:
+                    return (
+                        None if parse_part_id(receipt.proxy_set)[1].is_whole else receipt.proxy_set
+                    )
+        return part_id
+
+    def _submit_predictions(
+        self,
+        source: PredictionSource,
+        round_number: int | None,
+        wait_seconds: float,
+        should_validate: bool,
+        on_progress: ProgressCallback,
+        on_receipt: ReceiptCallback,
+    ) -> Receipt:
         retry_seconds = max(self._transport.retry_seconds, wait_seconds)
         try:
             with self._transport.override_retry_seconds(retry_seconds):
@@ -77,7 +142,8 @@ class Submitter:
                     raise NotSavedError(
                         "these are an operator's credentials; uploads need a site's"
                     )
-                upload, records = self._prepare_upload(source, enrolment, site)
+                part_id = self._find_part_id(round_number)
+                upload, records = self._prepare_upload(source, enrolment, site, part_id)
         except NotSavedError:
             raise
         except PetrelError as error:
@@ -119,20 +185,23 @@ class Submitter:
             raise
 
     def _prepare_upload(
-        self, source: PredictionSource, enrolment: Enrolment, site: SiteInfo
+        self, source: PredictionSource, enrolment: Enrolment, site: SiteInfo, part_id: str | None
     ) -> tuple[PreparedUpload | PredictionError, list[UploadRecord]]:
         """Return the upload or its refusal, and the source's unresolved uploads of other bodies."""
         records = list_unresolved_records(self._state, site)
         upload: PreparedUpload | PredictionError
         try:
-            predictions = source.read_predictions(enrolment)
+            predictions = source.read_predictions(enrolment, part_id)
+            # The upload may be saved in the next round, where the scores on added cells must count.
+            is_later_set = not part_id and enrolment.is_later_set(predictions.proxy_set.id)
+            keeps_set = is_later_set or predictions.proxy_set.whole_set is not None
+            set_id = predictions.proxy_set.id if keeps_set else part_id or enrolment.round_set_id
+            converted = self._enrolments.convert_predictions(predictions, set_id)
+            if set_id == part_id:
+                _require_scores_in_part(predictions, converted)
         except (PredictionError, UnknownProxySetError) as error:
             upload = PredictionError(str(error))
         else:
-            # The upload may be saved in the next round, where the scores on added cells must count.
-            is_later_set = enrolment.is_later_set(predictions.proxy_set.id)
-            set_id = predictions.proxy_set.id if is_later_set else enrolment.round_set_id
-            converted = self._enrolments.convert_predictions(predictions, set_id)
             body = build_body(converted, site, is_later_set)
             upload = PreparedUpload(site, predictions, set_id, body)
             identity = set_id, upload.sha256
@@ -165,7 +234,7 @@ class Submitter:
         with suppress(PetrelError), self._transport.override_retry_seconds(0):
             stored = self._enrolments.read_stored()
             if stored and (site := stored.site) and has_unresolved_upload(self._state, site):
-                upload, records = self._prepare_upload(source, stored, site)
+                upload, records = self._prepare_upload(source, stored, site, None)
                 return bool(records) or self._is_unresolved(upload)
         return has_unresolved_upload(self._state, site)
 
@@ -195,7 +264,7 @@ class Submitter:
     def validate_predictions(self, source: PredictionSource) -> ValidationReport:
         """Raises PredictionError."""
         enrolment = self._enrolments.find_enrolment()
-        loaded = source.read_predictions(enrolment)
+        loaded = source.read_predictions(enrolment, self._enrolments.round_part_id)
         options = TeacherOptions(loaded.proxy_set.id)
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
         warnings += enrolment.list_warnings(loaded.proxy_set.id)
