@@ -24,7 +24,6 @@ NEW_VALUE_RANGES: dict[str, tuple[float, float]] = {
     "aggregation.min_contributors": (2, 1_000_000),
     # The privacy loss divides by its square.
     "aggregation.noise_sigma_logits": (1e-6, 256),
-    "round.image_fraction": (1, 1),
     # A client that resumes an upload sends a GET and then a PATCH.
     "limits.requests_per_second": (2, 1_000_000),
     # It also applies to the body of the request that would raise it again.
