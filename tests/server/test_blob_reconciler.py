@@ -70,6 +70,25 @@ async def test_unrecoverable_blob_does_not_stop_the_scrub_of_the_others(node, tm
     assert node.reconciler.repair_backlog == 1
 
 
+@pytest.mark.parametrize("is_deleted_before_hashing", [True, False])
+async def test_deletion_during_a_scrub_is_no_loss(node, monkeypatch, is_deleted_before_hashing):
+    """After the hashing, the scrub marks the deleted blob as verified, and a later read fails."""
+    name = node.blob_store.write_blob("statistics", 1, b"content")
+    blobs, loop = node.reconciler._blobs, asyncio.get_running_loop()
+    method_name = "scrub_blob" if is_deleted_before_hashing else "_mark_verified"
+    method = getattr(node.blob_store, method_name)
+
+    def call_after_deletion(*arguments):
+        asyncio.run_coroutine_threadsafe(blobs.delete_blob(name), loop).result()
+        return method(*arguments)
+
+    monkeypatch.setattr(node.blob_store, method_name, call_after_deletion)
+    with capture_logs() as events, pytest.raises(UnavailableError, match="no reachable node"):
+        await blobs.scrub_blob(name)
+        await blobs.read_range(name)
+    assert events == []
+
+
 async def test_confirmation_for_a_node_change_reads_a_blob_that_was_verified_before(node, tmp_path):
     name = node.blob_store.write_blob("statistics", 1, b"content")
     await node.add_reference(name)

@@ -180,7 +180,7 @@ class BlobReconciler:
             is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
             if is_unused or name.round_number <= last_archived_round:
                 try:
-                    await run_on_disk(self._blobs.store.delete_blob, name)
+                    await self._blobs.delete_blob(name)
                 except ApiError as error:
                     if name not in self._undeletable:
                         logger.warning("blob not deleted", reason=error.detail)

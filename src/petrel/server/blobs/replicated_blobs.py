@@ -69,6 +69,7 @@ class ReplicatedBlobs:
         self._epoch = epoch
         self._fetches = SingleFlight[BlobName, int]()
         self._local_writes: dict[asyncio.Future[Any], tuple[BlobKind, int]] = {}
+        self._deleted_names = deque[BlobName](maxlen=BlobStore.MAX_VERIFIED_COUNT)
 
     async def replicate_blob(
         self,
@@ -137,6 +138,11 @@ class ReplicatedBlobs:
                 logger.warning("damaged blob rewritten", blob=str(name))
         await self.ensure_blob(name)
 
+    async def delete_blob(self, name: BlobName) -> None:
+        """Delete a blob to which no record can refer any more. Raises ApiError."""
+        self._deleted_names.append(name)  # A concurrent read must not report it as a loss.
+        await run_on_disk(self.store.delete_blob, name)
+
     @contextmanager
     def _report_loss(self, name: BlobName) -> Iterator[None]:
         """Invalidate this node's acknowledgements if a blob that it had verified is missing."""
@@ -144,7 +150,7 @@ class ReplicatedBlobs:
         try:
             yield
         except BlobMissingError:
-            if was_verified:
+            if was_verified and name not in self._deleted_names:
                 self._epoch.report_loss(str(name))
             raise
 
