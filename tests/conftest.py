@@ -42,6 +42,15 @@ def seeded_secrets():
         yield
 
 
+@pytest.fixture
+def seeded_commands(tmp_path_factory, monkeypatch):
+    from tests.seeded_secrets import SEEDED_COMMANDS_CODE
+
+    directory = tmp_path_factory.mktemp("seeded-commands")
+    (directory / "sitecustomize.py").write_text(SEEDED_COMMANDS_CODE)
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def user_state_directory(tmp_path_factory):
     """Nodes and clients write to it by default, and must not use the real one."""

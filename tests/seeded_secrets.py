@@ -1,7 +1,7 @@
 """Cluster secrets that depend only on the test's ID, so that a teacher's noise is reproducible.
 
-`petrel cluster rotate-keys`, and `petrel cluster init` outside LocalCluster, still draw random
-secrets in their own processes. The fault suite keeps random secrets.
+`petrel cluster rotate-keys`, and `petrel cluster init` outside LocalCluster, draw random secrets
+in their own processes unless those run SEEDED_COMMANDS_CODE. The fault suite keeps random secrets.
 """
 
 import hashlib
@@ -12,6 +12,16 @@ from types import SimpleNamespace
 from petrel.aggregation import aggregator
 from petrel.server import config
 from petrel.simulation.local_cluster import LocalCluster
+
+SEEDED_COMMANDS_CODE = """
+import sys
+if commands := {"init", "rotate-keys"}.intersection(sys.orig_argv):
+    import os, random, types
+    from petrel.server import config
+    generator = random.Random(f"{os.environ['PYTEST_CURRENT_TEST']} {commands}")
+    config.secrets = types.SimpleNamespace(token_hex=lambda count: generator.randbytes(count).hex())
+"""
+"""For a `sitecustomize.py`. A test that runs either command twice gets the same secrets twice."""
 
 _draw_counts = Counter()
 

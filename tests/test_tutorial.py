@@ -17,6 +17,7 @@ def compute_mean_auroc(table_path):
     return np.mean([compute_ranking_scores(scores[name], labels[name])[0] for name in labels])
 
 
+@pytest.mark.usefixtures("seeded_commands")
 def test_tutorial_ends_with_a_model_that_beats_its_starting_point(tmp_path, monkeypatch):
     pytest.importorskip("transformers")
     server_port, reservation = reserve_ports(1)

@@ -23,6 +23,7 @@ from tests.admin.operator_support import (
 )
 from tests.admin.small_network import start_small_network
 from tests.shell_blocks import REPOSITORY, run_shell_block
+from tests.stored_files import copy_without_data
 
 
 def test_runbook_continues_past_the_lost_history(tmp_path):
@@ -241,8 +242,6 @@ def test_wrong_directories_are_refused_with_their_cause(network, tmp_path):
         assert "another cluster" in run_command(other_path, "backup", "create", backup, exit_code=1)
     restore = [admin_path, "backup", "restore", backup]
     assert "original cluster directory" in run_command(*restore, tmp_path / "cluster", exit_code=1)
-    copy = shutil.copytree(
-        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
-    )
+    copy = copy_without_data(network.cluster.directory, tmp_path / "copy")
     shutil.copy(tmp_path / "cluster/node-0/secrets.toml", copy / "node-0")
     assert "wrong secret" in run_command(*restore, copy, exit_code=1)

@@ -35,6 +35,7 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.admin.small_network import start_small_network
+from tests.stored_files import copy_without_data
 
 
 @pytest.fixture
@@ -199,9 +200,7 @@ def test_retraction_after_a_restore_is_not_signed_by_a_retired_key(network):
 
 def test_restart_during_an_unfinished_rotation_is_no_fork(network, tmp_path):
     network.publish_round()
-    copy = shutil.copytree(
-        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
-    )
+    copy = copy_without_data(network.cluster.directory, tmp_path / "copy")
     command = [copy / "admin.toml", "cluster", "rotate-keys", copy]
     assert "lack the new keys" in run_command(*command, exit_code=1)
     shutil.copy(copy / "node-0/secrets.toml", network.cluster.get_node_directory(0))

@@ -24,6 +24,7 @@ from tests.admin.operator_support import (
 )
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.shell_blocks import run_shell_block
+from tests.stored_files import copy_without_data, read_stored_files
 
 
 @pytest.fixture
@@ -69,8 +70,8 @@ def test_sites_follow_a_rotation_and_the_old_keys_sign_nothing_new(network):
             client.transport.send_request("POST", "/v1/teachers/seen", json=forged)
     assert network.list_actions().count("cluster.rotate-keys") == 1
     new_pair = read_secrets(cluster.get_node_directory(0)).rotations[0]
-    for path in filter(lambda path: path.is_file(), cluster.get_data_directory(0).rglob("*")):
-        assert new_pair.cluster_secret.encode() not in path.read_bytes()
+    for content in read_stored_files(cluster.get_data_directory(0)).values():
+        assert new_pair.cluster_secret.encode() not in content
 
 
 def test_key_that_the_authority_did_not_endorse_is_ignored(network):
@@ -86,7 +87,7 @@ def test_key_that_the_authority_did_not_endorse_is_ignored(network):
 
 def test_rotation_waits_for_running_nodes_and_a_node_without_the_keys_says_so(network, tmp_path):
     cluster, copy = network.cluster, tmp_path / "copy"
-    shutil.copytree(cluster.directory, copy, ignore=shutil.ignore_patterns("data"))
+    copy_without_data(cluster.directory, copy)
     command = [copy / "admin.toml", "cluster", "rotate-keys", copy]
     network.operator.list_key_generations()
     cluster.kill_node(2)

@@ -15,6 +15,7 @@ from tests.admin.recovery_support import create_backup, restore_backup, run_oper
 from tests.admin.small_network import start_small_network
 from tests.admin.test_high_water_marks import rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, set_noise
+from tests.stored_files import copy_without_data
 
 pytestmark = pytest.mark.slow
 
@@ -96,8 +97,8 @@ def test_restores_from_two_directories_reuse_no_number_with_a_wrong_clock(networ
     backup_path = shutil.copytree(network.directory / "backup", tmp_path / "backup")
 
     def restore_copy(days_ahead):
-        ignore, cluster_path = shutil.ignore_patterns("data"), tmp_path / f"cluster-{days_ahead}"
-        shutil.copytree(network.cluster.directory, cluster_path, ignore=ignore)
+        cluster_path = tmp_path / f"cluster-{days_ahead}"
+        copy_without_data(network.cluster.directory, cluster_path)
         now = datetime.now(UTC) + timedelta(days=days_ahead)
         restore = prepare_restore(DirectoryStorage(backup_path), cluster_path, None, {}, now, print)
         restore.write_nodes(print)

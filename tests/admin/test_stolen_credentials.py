@@ -6,7 +6,6 @@ import shutil
 import ssl
 
 import msgspec
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -28,6 +27,8 @@ from tests.admin.operator_support import run_command, run_json_command, scrape_m
 from tests.admin.recovery_support import create_backup, restore_backup
 from tests.admin.small_network import start_small_network
 from tests.server.raw_http import RawConnection
+from tests.server.suspended_etcd import suspend_etcd
+from tests.stored_files import copy_without_data
 
 
 @pytest.fixture
@@ -137,7 +138,7 @@ def test_new_peer_authority_excludes_a_leaked_node_directory_and_keeps_uploads(t
         cluster, leaked_path = network.cluster, tmp_path / "leaked"
         network.upload_round()
         node_path, admin_path = cluster.get_node_directory(1), cluster.admin_credentials_path
-        shutil.copytree(node_path, leaked_path, ignore=shutil.ignore_patterns("data"))
+        copy_without_data(node_path, leaked_path)
         target = cluster.addresses[0], NodeDirectory(leaked_path).peer_certificates
         assert asyncio.run(call_once(*target, HAS_KEY_GENERATION, "")) is False
         for index in range(3):
@@ -315,11 +316,6 @@ def test_retired_key_cannot_change_the_next_version_number(network):
 @pytest.mark.slow
 def test_metrics_need_a_confirmed_token(network):
     """The node cannot know whether the token has been revoked since its etcd stopped."""
-    children = psutil.Process(network.cluster.get_process_id(0)).children(recursive=True)
-    [etcd] = [child for child in children if child.name() == "etcd"]
-    etcd.suspend()
-    try:
+    with suspend_etcd(network.cluster, 0):
         names = {name for name, *_ in scrape_metrics(network.cluster, 0)}
         assert names == {"petrel_node_ready", "petrel_node_absent", "petrel_node_awaited"}
-    finally:
-        etcd.resume()

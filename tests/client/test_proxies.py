@@ -16,6 +16,7 @@ from petrel import Client, NotSavedError
 from petrel.client.errors import TransportError
 from petrel.provisioning.certificates import Authority
 from petrel.simulation.local_cluster import LocalCluster, reserve_ports
+from tests.admin.operator_support import wait_until
 from tests.client.network import FINDING_COUNT, SETTINGS, Network, create_predictions
 
 IMAGE_COUNT = 400_000
@@ -152,7 +153,8 @@ def test_endpoint_that_answers_502_is_skipped(credentials, tmp_path, port):
             credentials, endpoints=endpoints, preferred_endpoint_index=0
         )
         assert Client(routed, ca_file=tmp_path / "ca.pem").get_site().site == credentials.name
-    assert " 502 " in (tmp_path / "access.log").read_text()
+        # nginx logs a request after its response.
+        wait_until(lambda: " 502 " in (tmp_path / "access.log").read_text())
 
 
 def test_round_through_a_forward_proxy_that_drops_idle_tunnels(

@@ -15,6 +15,7 @@ from petrel.etcd.supervisor import MemberSupervisor, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.etcd.supervisor.states import MemberState
+from petrel.files.atomic_writes import TEMPORARY_SUFFIX
 from petrel.protocol.errors import UnavailableError
 from petrel.provisioning.certificates import Authority
 from petrel.provisioning.node_addresses import plan_addresses
@@ -147,10 +148,13 @@ class MemberCluster:
             shutil.rmtree(self.get_etcd_path(index), ignore_errors=True)
 
     def back_up_disk(self, index):
-        """Copy the disk of a stopped or paused node."""
+        """Copy the disk of a stopped or paused node, whose supervisor may still rename a file."""
         backup_path = self.path / f"backup-{index}"
         shutil.rmtree(backup_path, ignore_errors=True)
-        shutil.copytree(self.get_etcd_path(index), backup_path, copy_function=copy_sparse_file)
+        ignore = shutil.ignore_patterns(f"*{TEMPORARY_SUFFIX}")
+        shutil.copytree(
+            self.get_etcd_path(index), backup_path, ignore=ignore, copy_function=copy_sparse_file
+        )
 
     def restore_disk(self, index):
         self.erase_disk(index)

@@ -107,13 +107,13 @@ async def test_optimistic_decision_on_a_stale_mirror_is_repeated(store, monkeypa
 
 @pytest.mark.parametrize("byte_index", [1, -1], ids=["value", "checksum"])
 async def test_damaged_record_never_reaches_a_snapshot(store, monkeypatch, byte_index):
-    monkeypatch.setattr(store_module, "READ_TIMEOUT_SECONDS", 1.5)
     await store.run_transaction(lambda transaction: transaction.put(TEXTS, "name", "intact"))
     damage = Transaction(await store.read_snapshot())
     value = bytearray(damage.snapshot.get_all_encoded(TEXTS)["name"])
     value[byte_index] ^= 1
     damage.writes[f"{TEXTS.prefix}name"] = bytes(value)
     assert (await store._commits.submit_item(damage)).is_committed
+    monkeypatch.setattr(store_module, "READ_TIMEOUT_SECONDS", 1.5)
     with pytest.raises(UnavailableError):
         await store.read_snapshot()
     assert store.snapshot.get(TEXTS, "name") == "intact"

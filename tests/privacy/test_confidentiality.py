@@ -6,7 +6,6 @@ import io
 import json
 import ssl
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
@@ -30,7 +29,7 @@ from petrel.provisioning.cluster_directory import read_authorities
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.privacy.marker import Marker
-from tests.stored_files import read_written_bytes
+from tests.stored_files import read_stored_files
 
 SHAPE = (2000, 3)
 SITE_NAMES = ["marked-site", *(f"site-{index}" for index in range(1, 16))]
@@ -124,11 +123,10 @@ class Observer:
 
     def take_snapshot(self, phase):
         for index, address in enumerate(self.cluster.addresses):
-            data_paths = self.cluster.get_data_directory(index).rglob("*")
-            for path in [self.cluster.get_log_path(index), *data_paths]:
-                with suppress(FileNotFoundError, IsADirectoryError):
-                    name = path.relative_to(self.cluster.directory)
-                    self.snapshots[f"{phase}: {name}"] = read_written_bytes(path)
+            log_path = self.cluster.get_log_path(index)
+            contents = read_stored_files(self.cluster.get_data_directory(index))
+            for path, content in (contents | {log_path: log_path.read_bytes()}).items():
+                self.snapshots[f"{phase}: {path.relative_to(self.cluster.directory)}"] = content
             certificates = NodeDirectory(self.cluster.get_node_directory(index)).peer_certificates
             with urllib3.PoolManager(
                 ssl_context=certificates.create_context(ssl.Purpose.SERVER_AUTH),

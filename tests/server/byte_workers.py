@@ -4,6 +4,8 @@ from contextlib import suppress
 
 import psutil
 
+from tests.admin.operator_support import wait_until
+
 
 def set_core_count(cluster, core_count):
     """Call it before the nodes start."""
@@ -21,12 +23,20 @@ def list_byte_workers(cluster, node_index):
     return sorted(workers, key=lambda worker: worker.pid)
 
 
-def find_serving_worker(cluster, node_index, connection):
-    """Return the worker that has the other end of a RawConnection."""
-    client_port = connection.socket.getsockname()[1]
-    [worker] = [
-        worker
-        for worker in list_byte_workers(cluster, node_index)
-        if any(each.raddr and each.raddr.port == client_port for each in worker.net_connections())
-    ]
-    return worker
+def find_serving_workers(cluster, node_index, connections):
+    """Return the worker that has the other end of each RawConnection.
+
+    A lookup parses every socket of the machine, and the node closes a connection without a request
+    after 30 s, so all connections share one. It can omit a socket while others are being closed.
+    """
+    addresses = [(each.socket.getpeername(), each.socket.getsockname()) for each in connections]
+    workers_by_address = {}
+
+    def has_found_all():
+        for worker in list_byte_workers(cluster, node_index):
+            for each in worker.net_connections("tcp4"):
+                workers_by_address[each.laddr, each.raddr] = worker
+        return workers_by_address.keys() >= set(addresses)
+
+    wait_until(has_found_all)
+    return [workers_by_address[address] for address in addresses]

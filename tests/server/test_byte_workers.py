@@ -12,7 +12,7 @@ import pytest
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
 from petrel.simulation import local_cluster
 from petrel.simulation.local_cluster import LocalCluster
-from tests.server.byte_workers import find_serving_worker, list_byte_workers, set_core_count
+from tests.server.byte_workers import find_serving_workers, list_byte_workers, set_core_count
 from tests.server.raw_http import RawConnection, format_digest
 
 IMAGE_COUNT, FINDING_COUNT, WORKER_COUNT = 400_000, 10, 3
@@ -92,21 +92,21 @@ def send_part(connection, path, start, stop=None):
 
 def test_upload_continues_through_every_worker_of_two_nodes(cluster, site):
     with ExitStack() as stack:
-        connections = {}
-        for node_index in [0, 1] * 3 * WORKER_COUNT:
-            with ExitStack() as candidate:
-                connection = candidate.enter_context(RawConnection(site, node_index))
-                worker = find_serving_worker(cluster, node_index, connection)
-                if connections.setdefault(worker, connection) is connection:
-                    stack.push(candidate.pop_all())
-        assert len(connections) == 2 * WORKER_COUNT
-        path = start_upload(cluster, next(iter(connections.values())))
+        connections_by_node = []
+        for node_index in (0, 1):
+            candidates = [
+                stack.enter_context(RawConnection(site, node_index))
+                for _ in range(3 * WORKER_COUNT)
+            ]
+            workers = find_serving_workers(cluster, node_index, candidates)
+            connections_by_node.append(dict(zip(workers, candidates, strict=True)).values())
+        assert list(map(len, connections_by_node)) == [WORKER_COUNT] * 2
+        connections = list(itertools.chain(*zip(*connections_by_node, strict=True)))
+        path = start_upload(cluster, connections[0])
         offsets = np.linspace(0, len(BODY), len(connections) + 1).astype(int).tolist()
         answers = [
             send_part(connection, path, *part)
-            for connection, part in zip(
-                connections.values(), itertools.pairwise(offsets), strict=True
-            )
+            for connection, part in zip(connections, itertools.pairwise(offsets), strict=True)
         ]
     assert [status for status, _ in answers] == [202] * (len(answers) - 1) + [201]
     assert answers[-1][1]["sha256"] == hashlib.sha256(BODY).hexdigest()
@@ -117,7 +117,7 @@ def test_lost_writer_costs_one_new_attempt(cluster, site, fault):
     with RawConnection(site) as connection:
         path = start_upload(cluster, connection)
         assert send_part(connection, path, 0, len(BODY) // 2)[0] == 202
-        writer = find_serving_worker(cluster, 0, connection)
+        [writer] = find_serving_workers(cluster, 0, [connection])
         fault(writer)
         with RawConnection(site, 1) as other:
             status, _, problem = other.send_request(f"GET {path}")

@@ -28,7 +28,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 class Service:
     def __init__(self):
         self.events = []
-        self.cancelled = asyncio.Event()
+        self.started, self.cancelled = asyncio.Event(), asyncio.Event()
 
     async def record_event(self, event):
         self.events.append(event)
@@ -40,6 +40,7 @@ class Service:
         raise {"conflict": ConflictError, "defect": KeyError}[name]("detail")
 
     async def wait_forever(self):
+        self.started.set()
         try:
             await asyncio.Future()
         finally:
@@ -80,14 +81,17 @@ async def test_error_keeps_its_type_and_a_defect_becomes_an_internal_error(chann
 
 
 async def test_cancellation_reaches_the_handler(channels):
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(channels[0].call(Service.wait_forever), 0.05)
+    call = asyncio.create_task(channels[0].call(Service.wait_forever))
+    await channels[1].service.started.wait()
+    call.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await call
     await asyncio.wait_for(channels[1].service.cancelled.wait(), 5)
 
 
 async def test_close_fails_calls_and_cancels_handlers(channels):
     call = asyncio.create_task(channels[0].call(Service.wait_forever))
-    await asyncio.sleep(0.05)
+    await channels[1].service.started.wait()
     channels[1].close()
     with pytest.raises(WorkerLostError):
         await call

@@ -3,7 +3,6 @@
 import hashlib
 import io
 import json
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -14,7 +13,7 @@ from petrel.protocol.errors import ErrorCode
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import wait_until
 from tests.expected_failures import expect_failure
-from tests.stored_files import read_written_bytes
+from tests.stored_files import read_stored_files
 
 SHAPE = (50, 2)
 ROUND_COUNT = 70
@@ -128,10 +127,7 @@ def test_key_belongs_to_one_site(uploaders, receipts):
 
 def test_data_directory_confirms_no_guessed_upload(uploaders, receipts):
     directory = uploaders[0].cluster.get_data_directory(0)
-    stored = b""
-    for path in directory.rglob("*"):
-        with suppress(FileNotFoundError, IsADirectoryError):
-            stored += read_written_bytes(path)
+    stored = b"".join(read_stored_files(directory).values())
     assert b'"site_index"' in stored
     for key, receipt in list(receipts.items())[::23]:
         members = json.loads(receipt)

@@ -14,6 +14,7 @@ from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsCha
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import run_command, run_json_command, upload_predictions
+from tests.stored_files import read_stored_files
 
 SITE_COUNT, SHAPE = 12, (6000, 3)
 SETTINGS = {
@@ -95,8 +96,8 @@ def test_each_round_uses_the_labels_that_it_opened_with_as_aggregator_does(clust
     entries = [e for e in cluster.operator.iterate_audit_entries() if "reference" in e.action]
     assert [entry.action[17:] for entry in entries] == ["set", "set", "set", "clear"]
     characters = ReferenceLabels.from_array(labels).characters[0, :40].tobytes()
-    files = [path for path in cluster.get_data_directory(1).rglob("*") if path.is_file()]
-    assert not any(characters in path.read_bytes() for path in files if path.exists())
+    contents = read_stored_files(cluster.get_data_directory(1)).values()
+    assert not any(characters in content for content in contents)
 
 
 @pytest.mark.parametrize(

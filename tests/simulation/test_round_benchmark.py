@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 import threading
@@ -25,6 +24,8 @@ from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import SiteStatus
 from petrel.server.config import SECRETS_FILE, NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
+from tests.seeded_secrets import SEEDED_COMMANDS_CODE
+from tests.stored_files import copy_without_data
 
 BENCHMARK = [sys.executable, Path(__file__).parents[2] / "benchmarks" / "round.py"]
 WORKLOAD = ["--sites=50", "--processes=1", "--timeout-seconds=240", "--pause-seconds=0"]
@@ -48,6 +49,7 @@ def summarize_output(output):
     return [json.loads(line) for line in result.stdout.splitlines()]
 
 
+@pytest.mark.usefixtures("seeded_commands")
 def test_local_round_survives_a_kill_with_uneven_traffic():
     options = ["--images=3000", "--findings=2", "--rounds=1", "--download=plain", "--json"]
     options += ["--kill-at=close", "--stalled-fraction=0.1", "--busy-fraction=0.04"]
@@ -64,7 +66,7 @@ def test_local_round_survives_a_kill_with_uneven_traffic():
 @pytest.fixture(scope="module")
 def national_output(tmp_path_factory):
     directory = tmp_path_factory.mktemp("patches")
-    (directory / "sitecustomize.py").write_text(FORCE_CHECKS)
+    (directory / "sitecustomize.py").write_text(FORCE_CHECKS + SEEDED_COMMANDS_CODE)
     python_path = os.pathsep.join(filter(None, [str(directory), os.environ.get("PYTHONPATH")]))
     options = ["--images=3000", "--findings=3", "--rounds=2", "--nodes=1", "--json", "--national"]
     options += ["--stalled-fraction=0.1", "--round-trip-ms=20", "--set=round.window_seconds=25"]
@@ -154,7 +156,7 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
 
         # Another secret gives other noise, so the recomputed cells must differ.
         node_path = tmp_path / "other-node"
-        shutil.copytree(cluster.get_node_directory(0), node_path, ignore=lambda *_: ["data"])
+        copy_without_data(cluster.get_node_directory(0), node_path)
         secrets_path = node_path / SECRETS_FILE
         secret = NodeDirectory(node_path).secrets.cluster_secret
         secrets_path.write_text(secrets_path.read_text().replace(secret, "00" * 32))

@@ -18,6 +18,7 @@ from petrel.simulation.sites import SiteSimulation
 PETREL = [sys.executable, "-m", "petrel"]
 
 
+@pytest.mark.usefixtures("seeded_commands")
 def test_demo_beats_the_plain_mean_and_training_alone(tmp_path):
     result = subprocess.run(
         [*PETREL, "demo", "--rounds=1", "--json"], cwd=tmp_path, capture_output=True, text=True

@@ -10,6 +10,7 @@ from tests.release import (
     build_publication_stall,
     install_release,
 )
+from tests.seeded_secrets import SEEDED_COMMANDS_CODE
 from tests.upgrade.released_cluster import STALLED_ROUND
 
 COMMITS_BY_FORMAT = {1: RELEASE_0_1, 2: RELEASE_0_2, 3: RELEASE_0_3, 4: RELEASE_0_4}
@@ -44,5 +45,5 @@ def release(request, releases_directory):
     if not directory.exists():
         directory.mkdir()
         stall = build_publication_stall(STALLED_ROUND) + SCAN_STALL
-        install_release(directory, stall, COMMITS_BY_FORMAT[request.param])
+        install_release(directory, stall + SEEDED_COMMANDS_CODE, COMMITS_BY_FORMAT[request.param])
     return Release(request.param, str(directory / "python"))
