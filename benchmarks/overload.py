@@ -15,13 +15,14 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import chain, product
 from pathlib import Path
 from types import SimpleNamespace
 
 import click
 import numpy as np
+import psutil
 import uvloop
 from load_suite.resources import WORKER_NAME_PREFIX, list_node_processes, measure_worker_memory
 from overload_client import SiteClient
@@ -43,6 +44,12 @@ SETTINGS = {
 }
 
 
+def is_worker(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return process.name().startswith(WORKER_NAME_PREFIX)
+    return False
+
+
 class Experiment:
     def __init__(self, cluster: LocalCluster, options: SimpleNamespace) -> None:
         self._cluster = cluster
@@ -55,14 +62,11 @@ class Experiment:
         shape = (options.findings, options.images)
         codes = np.random.default_rng(0).integers(0, 255, shape, np.uint8)
         self._body = memoryview(build_codes_body(codes))
-        self._nodes = [
-            [node, *(each for each in others if each.name().startswith(WORKER_NAME_PREFIX))]
-            for node, *others in (
-                list_node_processes(cluster.get_process_id(i)) for i in range(options.nodes)
-            )
-        ]
-        for process in chain(*self._nodes):
-            process.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
+        self._nodes: list[list[psutil.Process]] = []
+        self._cpu_seconds: dict[psutil.Process, float] = {}
+        for process in chain(*self._list_processes()):
+            with suppress(psutil.NoSuchProcess):
+                process.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
 
     def fill_first_round(self) -> None:
         """Upload enough for a teacher, which the misbehaving sites then download."""
@@ -90,13 +94,26 @@ class Experiment:
             time.sleep(0.2)
         time.sleep(3)  # The nodes delete the round's fragments.
 
+    def _list_processes(self) -> list[list[psutil.Process]]:
+        """Return each node's process and then its workers. A node replaces a starved worker."""
+        if not self._nodes or not all(process.is_running() for process in chain(*self._nodes)):
+            process_ids = map(self._cluster.get_process_id, range(self._options.nodes))
+            self._nodes = [
+                [node, *filter(is_worker, others)]
+                for node, *others in map(list_node_processes, process_ids)
+            ]
+        return self._nodes
+
     def _get_cpu_seconds(self) -> float:
-        return sum(sum(process.cpu_times()[:2]) for process in chain(*self._nodes))
+        for process in chain(*self._list_processes()):
+            with suppress(psutil.NoSuchProcess):
+                self._cpu_seconds[process] = sum(process.cpu_times()[:2])
+        return sum(self._cpu_seconds.values())
 
     def _get_max_memory_bytes(self) -> int:
         return max(
             node.memory_info().rss + sum(measure_worker_memory(workers).values())
-            for node, *workers in self._nodes
+            for node, *workers in self._list_processes()
         )
 
     @contextmanager

@@ -44,7 +44,8 @@ async def pause_workers(injection: Injection):
     await injection.wait_for_phase()
     workers = [worker for node in injection.targets for worker in select_workers(injection, node)]
     for worker in workers:
-        worker.suspend()
+        with suppress(psutil.NoSuchProcess):
+            worker.suspend()
     injection.random.shuffle(workers)
     resumed, stopped = workers[::2], workers[1::2]
     await asyncio.sleep(injection.random.uniform(0.2, 3))
