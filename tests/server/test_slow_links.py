@@ -1,9 +1,12 @@
 """The rule by which a node finds its own link slow."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from petrel.rpc.methods import LinkQuality
 from petrel.rpc.slow_links import LinkMeter, SlowLinkDetector
+from petrel.server import slow_link
 
 LOCAL, REGIONAL = LinkQuality(0.001), LinkQuality(0.07, 0.04)
 DISTANT, CONGESTED, FLAPPING = LinkQuality(0.4), LinkQuality(0.2, 0.2), LinkQuality(0, 0, 3)
@@ -69,3 +72,21 @@ def test_meter_reports_the_nearest_quorum_and_counts_only_outages_by_packet_loss
         for peer in range(1, 5):
             meter.record_disconnection(peer, has_lost_packets, 2, now)
     assert [meter.get_quality(voters, 3, now).outage_count for now in (3, 21, 23)] == [2, 1, 0]
+
+
+@pytest.mark.parametrize(("bytes_per_second", "is_slow"), [(10**8, False), (10**5, True)])
+def test_stall_at_the_start_of_a_burst_does_not_make_a_loaded_link_slow(
+    monkeypatch, bytes_per_second, is_slow
+):
+    clock, psutil = Mock(), Mock()
+    monkeypatch.setattr(slow_link, "time", clock)
+    monkeypatch.setattr(slow_link, "psutil", psutil)
+    peers = Mock(quorum_size=3, statuses=dict.fromkeys(range(5)))
+    monitor, states = slow_link.SlowLinkMonitor(peers, Mock()), []
+    monitor._list_substitutes = lambda: [Mock(link=LOCAL)] * 4
+    for now, link in [(0, LOCAL), (3, CONGESTED), (3.25, CONGESTED), (5, CONGESTED)]:
+        clock.monotonic.return_value, peers.get_link_quality.return_value = now, link
+        psutil.net_io_counters.return_value = Mock(bytes_sent=0, bytes_recv=now * bytes_per_second)
+        monitor.update_state(has_caught_up=True)
+        states.append(monitor.is_slow)
+    assert states == [False, False, False, is_slow]

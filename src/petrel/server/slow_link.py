@@ -1,5 +1,6 @@
 """Whether this node's link is slow. It then serves no site, but still votes in etcd."""
 
+import math
 import time
 from contextlib import suppress
 
@@ -36,6 +37,8 @@ class SlowLinkMonitor:
     def update_state(self, has_caught_up: bool) -> None:
         """A node that is catching up congests its own link, and has no work to give up."""
         link, was_slow, now = self._peers.get_link_quality(), self.is_slow, time.monotonic()
+        # The rate needs two samples, and a stall before the first must not count as a slow period.
+        has_sample = self._traffic_sample is not None
         if link.queue_seconds > MIN_SLOW_QUALITY.queue_seconds or (
             link.round_trip_seconds > MIN_SLOW_QUALITY.round_trip_seconds
         ):
@@ -45,7 +48,7 @@ class SlowLinkMonitor:
         substitutes = self._list_substitutes() if has_caught_up else []
         self._detector.update_state(
             link,
-            self._bytes_per_second,
+            self._bytes_per_second if has_sample else math.inf,
             [status.link for status in substitutes],
             self._peers.quorum_size,
             len(self._peers.statuses) >= self._peers.quorum_size,
