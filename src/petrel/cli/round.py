@@ -16,6 +16,8 @@ from petrel.client.operator import OperatorClient
 from petrel.protocol.operator.rounds import BlockerCause, Pause, RoundReport
 
 MAX_LISTED_SITES = 10
+MAX_SHOWN_SITES = 100
+"""For `round show`, whose --json has all."""
 
 optional_round_argument = click.argument(
     "round_number", metavar="[ROUND]", type=ROUND_NUMBER, required=False
@@ -31,11 +33,14 @@ def round_group() -> None:
 @optional_round_argument
 @pass_operator_client
 def show_round(client: OperatorClient, round_number: int | None) -> Output:
-    """Show a round's progress and its missing sites; by default the open round's."""
+    """Show a round's progress and its missing sites; by default the open round's.
+
+    It lists up to 100 sites, and all with --json.
+    """
     if round_number is None:
         round_number = client.get_current_round().round
     report = client.get_round(round_number)
-    return report, format_round(report, max_listed_sites=None)
+    return report, format_round(report, max_listed_sites=MAX_SHOWN_SITES)
 
 
 @round_group.command("close")
@@ -139,7 +144,7 @@ def format_pause(pause: Pause) -> str:
     )
 
 
-def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_SITES) -> str:
+def format_round(report: RoundReport, max_listed_sites: int = MAX_LISTED_SITES) -> str:
     uploads = str(report.upload_count)
     if report.enrolled_count is not None:
         uploads += f" of {report.enrolled_count} sites; at least {report.min_uploads} needed"
