@@ -115,3 +115,15 @@ We did not reach the loss at the upload peak or the power cut. The next steps, b
 2. Discard a dead node's selections at once, keep standby shards until the scan, and let the exclusion of dead
    nodes wait for the publication.
 3. Repeat the run with pauses that cover the scan, to tell the cost of a lost region from that of dense rounds.
+
+## Run 3: the question
+
+Congested peers are now kept, the scan continues during uploads, and a missing slice is decoded once. All three
+matter only with real links, unequal machines and gigabytes per node, which one machine cannot give.
+
+1. What is the steady teacher wait, when pauses cover the scan and the downloads?
+2. Does a simultaneous burst still restart uploads?
+3. What does a region's loss cost, at the close and at the upload peak?
+4. Does every receipt survive a power cut of all nodes during a burst, at a quarter of the images?
+
+The machines are as in run 1, which is the smallest cluster that stores a round without a region.
