@@ -22,6 +22,9 @@ if sys.platform == "win32":
             return False
         return True
 
+    def _unlock(descriptor: int) -> None:
+        """No child shares the descriptor, so closing it releases the lock."""
+
 else:
     import fcntl
 
@@ -35,6 +38,11 @@ else:
             detail = f"the file system must support flock ({error.strerror})"
             raise OSError(error.errno, detail) from error
         return True
+
+    def _unlock(descriptor: int) -> None:
+        """A forked child shares the lock, so closing the descriptor would not release it."""
+        with suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
 class LockTimeoutError(Exception):
@@ -60,7 +68,12 @@ def lock_file(
         with suppress(OSError):
             file.truncate(0)
             file.write(f"process {os.getpid()} on {platform.node()}".encode())
-        yield file.fileno()
+        holder_process_id = os.getpid()
+        try:
+            yield file.fileno()
+        finally:
+            if os.getpid() == holder_process_id:
+                _unlock(file.fileno())
 
 
 def _wait_for_lock(path: Path, descriptor: int, timeout_seconds: float) -> None:
