@@ -67,7 +67,6 @@ def select_part_sample(
     image_keys: Indices,
     settings: AggregationSettings,
     part: Part,
-    algorithm_version: int = ALGORITHM_VERSION,
 ) -> NDArray[np.int64]:
     """Return the round's sample, as sorted indices into the rows of `part`.
 
@@ -75,9 +74,7 @@ def select_part_sample(
     them, because any other image would lose its privacy bound.
     """
     if part.is_whole:
-        return keys.select_sample_indices(
-            secret, round_number, image_keys, settings, algorithm_version
-        )
+        return keys.select_sample_indices(secret, round_number, image_keys, settings)
     pool = keys.select_pool_indices(secret, image_keys, settings)
     indices = np.flatnonzero(np.isin(list_part_rows(part, len(image_keys)), pool))
     order = np.argsort(

@@ -137,14 +137,17 @@ class RoundPlanner:
 
     async def _select_sample(self, round_: Round) -> NDArray[np.int64]:
         proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
-        return await run_on_cpu(
-            partial_rounds.select_part_sample,
-            self._keyring.get_secret(round_.number),
+        secret, settings = self._keyring.get_secret(round_.number), round_.settings.aggregation
+        arguments = (
+            secret,
             round_.number,
             await self._proxy_sets.read_image_keys(proxy_set),
-            round_.settings.aggregation,
-            round_.part,
-            round_.algorithm_version,
+            settings,
+        )
+        if not round_.part.is_whole:
+            return await run_on_cpu(partial_rounds.select_part_sample, *arguments, round_.part)
+        return await run_on_cpu(
+            aggregation.select_sample_indices, *arguments, round_.algorithm_version
         )
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
