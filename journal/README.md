@@ -33,6 +33,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Events instead of polling, and a faster failover](control-plane.md)
 - [Regions: nearest nodes, standbys and a lost region](regions.md)
 - [A node with a slow link counts as failed](slow-nodes.md)
+- [False verdicts in a simultaneous burst](simultaneous-burst.md)
 
 ## Uploads and storage
 
