@@ -2,16 +2,18 @@
 
 import asyncio
 import math
+import re
 
 import pytest
 
 from petrel.etcd import store as store_module
 from petrel.etcd.checksums import has_checksum
+from petrel.etcd.client import EtcdError
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table, Transaction
 from petrel.metadata.cluster import migrations
 from petrel.protocol.errors import ConflictError, UnavailableError
-from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.member_cluster import TIMEOUT_SECONDS, MemberCluster
 
 COUNTERS = Table("counters", int, "cluster")
 TEXTS = Table("texts", str, "cluster")
@@ -57,7 +59,23 @@ async def test_write_skew_is_impossible_within_a_batch(store):
 
 
 @pytest.mark.parametrize(("key_count", "value_size"), [(32, 200), (128, 1), (1, 100_000)])
-async def test_batches_stay_within_the_request_limits_of_etcd(store, key_count, value_size):
+async def test_batches_stay_within_the_request_limits_of_etcd(
+    store, monkeypatch, key_count, value_size
+):
+    """How long the transactions queue depends on the machine. A retry must hide no refusal."""
+    for name in ("READ_TIMEOUT_SECONDS", "TRANSACTION_TIMEOUT_SECONDS"):
+        monkeypatch.setattr(store_module, name, TIMEOUT_SECONDS)
+    call_method, errors = store._client.call, []
+
+    async def record_error(*arguments, **options):
+        try:
+            return await call_method(*arguments, **options)
+        except EtcdError as error:
+            errors.append(str(error))
+            raise
+
+    monkeypatch.setattr(store._client, "call", record_error)
+
     def write_texts(transaction, index):
         for offset in range(key_count):
             if transaction.get(TEXTS, f"{index}-{offset}") is None:
@@ -65,6 +83,9 @@ async def test_batches_stay_within_the_request_limits_of_etcd(store, key_count, 
 
     await asyncio.gather(*(store.run_transaction(write_texts, index) for index in range(300)))
     assert (await store.read_snapshot()).count_records(TEXTS) == 300 * key_count
+    assert [
+        error for error in errors if re.search("too large|too many op|larger than", error)
+    ] == []
 
 
 async def test_snapshot_and_its_derived_values_outlive_later_commits(store):
