@@ -23,6 +23,7 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
+from tests.expected_failures import expect_failure
 
 NOISE_KEY = bytes(range(32))
 NOISELESS = {"noise_sigma_logits": 1e-6}
@@ -130,6 +131,12 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
         assert (distances - limits)[is_trusted].max() <= 0
         is_widened = WIDTH_FACTORS[np.abs(get_run_lengths(state)[:, 0])] > 1
         limits[is_widened] = 2 * max(width, MAX_WIDENED_RADIUS) + 2
+
+
+@expect_failure("the longest step moves a center by 2.25 widths, past the honest votes")
+def test_longest_step_stays_within_two_widths_of_a_wide_window():
+    test = test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
+    test.hypothesis.inner_test(seed=9884, width=52, step=8)
 
 
 @pytest.mark.parametrize("honest_weight", [1, 8, MAX_WEIGHT])
