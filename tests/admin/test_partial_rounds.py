@@ -205,6 +205,8 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
     with pytest.raises(NotSavedError, match="round 2 scores"):
         late_client.upload_predictions(first_scores, proxy_set_id=first.id)
     table = {"image_id": first.image_ids, **dict(zip(FINDINGS, first_scores.T, strict=True))}
+    with pytest.raises(PredictionError, match="an earlier round's part"):
+        late_client.upload_predictions(table)
     with pytest.raises(PredictionError, match="none of the round's images"):
         late_client.upload_predictions(table, allow_partial=True)
     assert late_client.get_receipt(2) is None
@@ -278,7 +280,7 @@ def test_parts_continue_through_operator_procedures_and_a_node_kill(tmp_path, cl
     assert "too few" in run_operator_command(
         "config", "set", "round.image_fraction=0.1", exit_code=1
     )
-    network.operator.update_proxy_set(update)
+    assert network.operator.update_proxy_set(update).range_image_count == len(image_ids)
     run_operator_command("config", "set", "round.image_fraction=0.5")
     publish_round()
     assert network.get_part() == Part(0, 2)

@@ -9,8 +9,9 @@ import hashlib
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol.parts import Part
+from petrel.protocol.parts import WHOLE_SET, Part
 from petrel.protocol.proxy_set import Cell
+from petrel.protocol.votes import list_range_images
 
 ROTATION_SEED = b"petrel parts"
 
@@ -22,6 +23,16 @@ def list_part_rows(part: Part, image_count: int) -> NDArray[np.int64]:
     rotations = np.frombuffer(stream, "<u2").astype(np.int64)
     rows = starts + (rotations + part.index) % part.count
     return rows[rows < image_count]
+
+
+def list_range_rows(image_count: int, finding_count: int, part_count: int) -> NDArray[np.int64]:
+    """Return the rows that are range images of the whole set, or of one of `part_count` parts."""
+    parts = {WHOLE_SET, *(Part(index, part_count) for index in range(part_count))}
+    row_lists = [list_part_rows(part, image_count) for part in parts]
+    selected = [
+        rows[list_range_images(len(rows), finding_count)] for rows in row_lists if len(rows)
+    ]
+    return np.unique(np.concatenate(selected))
 
 
 def select_part_rows(part: Part, array: NDArray[Cell]) -> NDArray[Cell]:

@@ -17,8 +17,8 @@ from petrel.metadata.rounds.queries import get_expected_sites, get_newest_round
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError, InvalidInputError
 from petrel.protocol.operator.proxy_set_updates import ProxySetChange
+from petrel.protocol.part_rows import list_range_rows
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, CellMapping, Indices, match_keys
-from petrel.protocol.votes import list_range_images
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.proxy_set_growth import check_growth
@@ -51,6 +51,7 @@ class SuccessorPlanner:
         findings: list[str],
         open_round: Round,
         settings: AggregationSettings,
+        part_count: int,
     ) -> Successor:
         """Raises ApiError, also for a set that would break a promise."""
         earlier_sets = self.proxy_sets.list_sets()
@@ -85,7 +86,7 @@ class SuccessorPlanner:
         )
         mapping = await self.compute_mapping(newest, keys, finding_keys)
         change = await run_on_cpu(
-            _describe_change, newest, record, mapping, was_range_image, settings
+            _describe_change, newest, record, mapping, was_range_image, settings, part_count
         )
         return Successor(record, key_file, change)
 
@@ -163,7 +164,11 @@ class SuccessorPlanner:
             keys = await self._read_keys(earlier, get_image_ids_name(earlier))
             if earlier in used_sets:
                 was_used[keys] = True
-                range_keys.append(keys[list_range_images(*earlier.shape)])
+                image_count, finding_count = earlier.shape
+                range_rows = await run_on_cpu(
+                    list_range_rows, image_count, finding_count, open_round.part.count
+                )
+                range_keys.append(keys[range_rows])
             if earlier.image_key_count > min_key:
                 content = await self._read_image_ids(earlier, get_image_ids_name(earlier))
                 await run_on_cpu(assigner.copy_keys, content, keys, min_key)
@@ -245,9 +250,10 @@ def _describe_change(
     mapping: CellMapping,
     was_range_image: NDArray[np.bool_],
     settings: AggregationSettings,
+    part_count: int,
 ) -> ProxySetChange:
     is_kept, is_range_image = mapping.rows >= 0, was_range_image.copy()
-    is_range_image[list_range_images(*successor.shape)] = True
+    is_range_image[list_range_rows(*successor.shape, part_count)] = True
     return ProxySetChange(
         id=successor.id,
         predecessor=newest.id,

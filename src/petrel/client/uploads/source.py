@@ -7,7 +7,7 @@ from petrel.client.array_order import NAMING_REMEDY, Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import PredictionError
 from petrel.client.predictions import Predictions, ReadOptions, load_predictions
-from petrel.protocol.parts import parse_part_id
+from petrel.protocol.parts import Part, parse_part_id
 
 
 class PredictionSource:
@@ -43,7 +43,12 @@ class PredictionSource:
         set_ids = [named_id] if named_id else self._enrolments.list_candidate_set_ids(enrolment)
         if part_id and (not named_id or named_id == parse_part_id(part_id)[0]):
             set_ids.append(part_id)
-        predictions = self._read_on_fitting_set(set_ids)
+        try:
+            predictions = self._read_on_fitting_set(set_ids)
+        except PredictionError:
+            if part_id and part_id != named_id:
+                self._refuse_earlier_part(part_id)
+            raise
         if predictions.is_positional and predictions.proxy_set.id != named_id:
             if predictions.proxy_set.id == part_id:
                 self._require_listed_part(part_id)
@@ -57,6 +62,20 @@ class PredictionSource:
     def is_readable(self) -> bool:
         """Whether the content has been valid on some set."""
         return bool(self._loaded) or isinstance(self._content, Predictions)
+
+    def _refuse_earlier_part(self, part_id: str) -> None:
+        """Raise a clearer error if the content has the images of the part before `part_id`."""
+        whole_id, part = parse_part_id(part_id)
+        earlier_id = Part((part.index - 1) % part.count, part.count).format_id(whole_id)
+        try:
+            if not self._is_repeatable() or self.read_on_set(earlier_id).is_positional:
+                return
+        except PredictionError:
+            return
+        raise PredictionError(
+            "the predictions have the images of an earlier round's part; score those of "
+            "`petrel proxy-set export --round`"
+        )
 
     def _require_listed_part(self, part_id: str | None) -> None:
         """The parts have one shape, so an array may have the images of an earlier round."""

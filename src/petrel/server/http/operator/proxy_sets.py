@@ -24,6 +24,7 @@ from petrel.protocol.operator.proxy_set_updates import (
     ProxySetUpdate,
     StoredImageIds,
 )
+from petrel.protocol.parts import get_part_count
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -159,6 +160,7 @@ class ProxySetUpdateHandlers:
             body.findings,
             get_newest_round(snapshot),
             get_settings(snapshot).aggregation,
+            get_part_count(get_settings(snapshot).round.image_fraction),
         )
         check_image_fraction(successor.record.image_count, get_settings(snapshot))
         await planner.check_scored_sets(snapshot, successor)
