@@ -187,12 +187,12 @@ class MemberCluster:
         )
         await self.wait_until(lambda: text in self.supervisors[index].get_status().format_message())
 
-    async def try_write_receipt(self, index, size=0):
+    async def try_write_receipt(self, index, size=0, **options):
         self._write_count += 1
         key = f"{RECEIPT_PREFIX}{self._write_count}"
         value = f"value of {key};".encode().ljust(size, b"x")
         request = {"key": encode_key(key), "value": b64encode(value).decode()}
-        await self.clients[index].call("kv/put", request)
+        await self.clients[index].call("kv/put", request, **options)
         self.receipts[key] = value
 
     async def write_receipts(self, index, count=20, size=0):

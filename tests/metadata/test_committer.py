@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from petrel.etcd import committer
 from petrel.etcd.transaction import Table
-from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.member_cluster import MemberCluster, retry_request
 from tests.metadata.protocol_simulation import Simulation
 from tests.metadata.simulated_committers import CommitterNetwork
 from tests.metadata.simulated_etcd import (
@@ -140,5 +140,5 @@ def test_no_seed_breaks_an_invariant_of_the_protocol_with_several_committers(mon
 
 async def test_member_names_the_node_of_its_leader(tmp_path):
     async with MemberCluster(tmp_path, 1) as cluster:
-        await cluster.clients[0].get_revision()
+        await retry_request(cluster.clients[0].get_revision)
         assert (await cluster.clients[0].fetch_leadership()).node_index == 0

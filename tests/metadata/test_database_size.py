@@ -30,7 +30,7 @@ async def test_database_that_exceeded_an_earlier_quota_accepts_writes_again(tmp_
     async with MemberCluster(tmp_path, 1) as cluster:
         with pytest.raises(EtcdError, match="database space exceeded"):
             for _ in range(1000):
-                await cluster.try_write_receipt(0, size=100_000)
+                await cluster.try_write_receipt(0, 100_000, timeout_seconds=TIMEOUT_SECONDS)
         await cluster.kill(0)
         database_path = cluster.get_etcd_path(0) / "member" / "snap" / "db"
         (tmp_path / "first-database").hardlink_to(database_path)

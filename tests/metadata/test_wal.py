@@ -8,14 +8,14 @@ import pytest
 from petrel.etcd.client import EtcdClient
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
-from tests.metadata.member_cluster import GrowingCluster, MemberCluster
+from tests.metadata.member_cluster import TIMEOUT_SECONDS, GrowingCluster, MemberCluster
 
 
 async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path):
     async with MemberCluster(tmp_path, 1) as cluster:
         wal_directory = cluster.get_etcd_path(0) / "member" / "wal"
         await cluster.write_receipts(0, 5, size=3000)
-        status = await cluster.clients[0].call("maintenance/status", {})
+        status = await cluster.clients[0].call("maintenance/status", {}, TIMEOUT_SECONDS)
         await cluster.kill(0)
         tail = wal.read_log_tail(wal_directory)
         term, index = int(status["raftTerm"]), int(status["raftIndex"])
@@ -48,7 +48,7 @@ async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path)
         assert wal.read_log_tail(wal_directory).state == (term, index - 1, 1000)
         cluster.start(0)
         await cluster.check_receipts()
-        status = await cluster.clients[0].call("maintenance/status", {})
+        status = await cluster.clients[0].call("maintenance/status", {}, TIMEOUT_SECONDS)
         assert int(status["raftTerm"]) > 1000
 
 
@@ -63,7 +63,7 @@ async def test_recovery_overwrites_the_cluster_id_that_etcd_reads(tmp_path):
             write_cluster_id(wal_directory, old_id ^ 1)
         cluster.start(0)
         await cluster.wait_until_serving()
-        status = await cluster.clients[0].call("maintenance/status", {})
+        status = await cluster.clients[0].call("maintenance/status", {}, TIMEOUT_SECONDS)
         await cluster.kill(0)
         new_id = wal.read_log_tail(wal_directory).cluster_id
         assert int(status["header"]["cluster_id"]) == new_id != old_id
@@ -84,7 +84,7 @@ async def test_new_member_gets_the_writes_that_only_the_database_has(tmp_path, l
     async with GrowingCluster(tmp_path) as cluster:
         await cluster.write_receipts(0, 5, size=3000)
         # A hash commits the database.
-        await cluster.clients[0].call("maintenance/hash", {})
+        await cluster.clients[0].call("maintenance/hash", {}, TIMEOUT_SECONDS)
         await cluster.kill(0)
         tail = wal.read_log_tail(cluster.get_etcd_path(0) / "member" / "wal")
         with tail.path.open("r+b") as file:
