@@ -180,7 +180,7 @@ def test_tasks_with_classes_survive_an_update_a_key_rotation_and_a_restore(tmp_p
         tasks = [default, ClassTask(network, "grades", "ordinal", grades)]
         options = [f"--set={name}={value}" for name, value in SMALL_NETWORK_SETTINGS.items()]
         options += [f"--proxy-set={grade_path}", "--label-type=ordinal"]
-        default.run_command("task", "add", "grades", *options)
+        assert "none < mild < severe" in default.run_command("task", "add", "grades", *options)
         default.run_command("task", "enrol", "grades", *NAMES)
 
         check_replay_and_retraction(default)

@@ -135,7 +135,7 @@ def test_revised_loss_of_a_lost_history_counts_every_class():
 
 
 @pytest.mark.parametrize("aggregation", [AggregationSettings(), SETTINGS])
-@pytest.mark.parametrize("name, value", [("label_type", "ordinal"), ("class_count", 2)])
+@pytest.mark.parametrize("name, value", [("label_type", "multilabel"), ("class_count", 2)])
 def test_no_setting_changes_the_label_type(aggregation, name, value):
     with pytest.raises(ApiError, match=f"{name} is fixed when a task is created"):
         apply_new_values(Settings(aggregation=aggregation), {f"aggregation.{name}": value})

@@ -15,7 +15,7 @@ from petrel.cli.options import json_option, print_json
 from petrel.cli.paths import LocalPath
 from petrel.cli.privacy import describe_expected_privacy
 from petrel.cli.status import format_regions
-from petrel.cli.task_definition import pass_task_definition
+from petrel.cli.task_definition import describe_classes, pass_task_definition
 from petrel.client.operator import OperatorClient
 from petrel.placement.membership import get_fault_tolerance
 from petrel.placement.regions import describe_regions
@@ -124,6 +124,9 @@ def initialize_cluster(
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     if proxy_set_path:
         click.echo(f"First image ID: {proxy_set.first_image_id}")
+    if settings.aggregation.has_classes:
+        click.echo(describe_classes(proxy_set, settings))
+    elif proxy_set_path:
         click.echo(f"Findings, which cannot be removed later: {', '.join(proxy_set.findings)}")
     fault_tolerance = get_fault_tolerance(len(addresses))
     click.echo(f"Nodes: {len(addresses)}, of which {fault_tolerance} may fail")

@@ -12,7 +12,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.privacy import describe_expected_privacy
-from petrel.cli.task_definition import pass_task_definition
+from petrel.cli.task_definition import describe_classes, pass_task_definition
 from petrel.client.operator import OperatorClient
 from petrel.protocol.operator.tasks import TaskDetails
 from petrel.protocol.settings import Settings
@@ -44,6 +44,8 @@ def add_task(
         f"{len(proxy_set.findings)} findings from {proxy_set_path or 'a synthetic set'}. "
         f"`petrel task enrol {name}` adds sites."
     )
+    if settings.aggregation.has_classes:
+        text += f"\n{describe_classes(proxy_set, settings)}"
     if site_count:
         text += f"\n\n{describe_expected_privacy(settings.aggregation, site_count)}"
     return task, text

@@ -23,7 +23,7 @@ from petrel.cli.column_options import (
 )
 from petrel.cli.paths import LocalPath
 from petrel.metadata.access.enrolment import MAX_SITE_COUNT
-from petrel.protocol.label_types import MULTILABEL, LabelType, apply_label_type
+from petrel.protocol.label_types import MULTILABEL, LabelType, apply_label_type, get_label_type
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
 from petrel.protocol.settings import Settings, apply_new_values
 from petrel.provisioning import (
@@ -33,6 +33,13 @@ from petrel.tables.options import ColumnOptions
 
 DEFAULT_IMAGE_COUNT = 10_000
 DEFAULT_FINDING_COUNT = 20
+
+
+def describe_classes(proxy_set: proxy_sets.ProxySetSource, settings: Settings) -> str:
+    """Let the operator check what cannot change later."""
+    label_type = get_label_type(settings.aggregation)
+    names = (" < " if label_type == "ordinal" else ", ").join(proxy_set.findings)
+    return f"The label type is {label_type}. Its classes cannot change later: {names}"
 
 
 def pass_task_definition(command: Callable[..., None]) -> Callable[..., None]:

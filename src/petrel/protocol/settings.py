@@ -147,15 +147,15 @@ def check_task_settings(task: str, settings: Settings) -> None:
 
 def apply_new_values(settings: Settings, overrides: Mapping[str, Any]) -> Settings:
     """Like `override_settings`, for an operator's values, which must be in NEW_VALUE_RANGES."""
-    result = override_settings(settings, overrides)
-    values = flatten_settings(result)
     for name in LABEL_SETTINGS:
-        if values.get(name) != flatten_settings(settings).get(name):
+        if name in overrides:
             raise ApiError(
                 ErrorCode.INVALID_SETTING,
                 f"invalid setting: {name} is fixed when a task is created, by its --label-type "
                 "and its proxy set",
             )
+    result = override_settings(settings, overrides)
+    values = flatten_settings(result)
     for name, value in overrides.items():
         if type(values[name]) is int and re.fullmatch(r"\d{1,3}\.000", str(value)):
             raise ApiError(
