@@ -5,6 +5,7 @@ import ctypes
 import dataclasses
 import socket
 import struct
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -22,7 +23,7 @@ from petrel.protocol.tcp_info import TcpInfo
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc import failure_detector
 from petrel.rpc.acceptor import MAX_HANDSHAKE_COUNT
-from petrel.rpc.client import PeerTimeoutError, call_once
+from petrel.rpc.client import CONNECT_TIMEOUT_SECONDS, PeerTimeoutError, call_once
 from petrel.rpc.methods import (
     EXCHANGE_STATUS,
     PROBE_BULK_CONNECTION,
@@ -78,6 +79,14 @@ async def run_two_nodes(certificates, interval_seconds=0.2, statuses=None):
             yield nodes
             for task in tasks:
                 task.cancel()
+
+
+async def test_command_waits_longer_for_a_connection_than_a_peer(certificates):
+    method = dataclasses.replace(PROBE_BULK_CONNECTION, timeout_seconds=TIMEOUT_SECONDS)
+    async with run_two_nodes(certificates) as nodes:
+        address = nodes[0].registry.node_list.addresses[0]
+        asyncio.get_running_loop().call_soon(time.sleep, CONNECT_TIMEOUT_SECONDS + 0.1)
+        assert await call_once(address, certificates, method, Empty()) == Empty()
 
 
 async def test_connections_without_a_certificate_are_bounded_and_displace_no_peer(

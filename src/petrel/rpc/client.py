@@ -143,13 +143,16 @@ async def call_once(
     method: Method[Request, Reply],
     request: Request,
 ) -> Reply:
-    """Call a node from a process that is not one. Raises ApiError."""
+    """Call a node from a process that is not one. Raises ApiError.
+
+    The caller has no other node to try, so the connection may take all of the method's timeout.
+    """
     context = handshake.create_client_context(certificates)
     try:
         with ExitStack() as cleanup:
             async with asyncio.timeout(method.timeout_seconds):
                 connection = await open_connection(
-                    address.host, address.peer_port, context, method.connection_kind
+                    address.host, address.peer_port, context, method.connection_kind, None
                 )
                 cleanup.callback(connection.close)
                 return (await send_request(connection, method, request, ()))[0]
@@ -160,12 +163,16 @@ async def call_once(
 
 
 async def open_connection(
-    host: str, port: int, context: ssl.SSLContext, kind: ConnectionKind
+    host: str,
+    port: int,
+    context: ssl.SSLContext,
+    kind: ConnectionKind,
+    timeout_seconds: float | None = CONNECT_TIMEOUT_SECONDS,
 ) -> Connection:
     """Raises OSError. Only the side that opens a connection sends requests on it."""
     loop = asyncio.get_running_loop()
     with ExitStack() as cleanup:
-        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout_seconds):
             try:
                 addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
             except UnicodeError as error:
