@@ -17,6 +17,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The metadata store](metadata-store.md)
 - [One etcd request for an interval's transactions](cluster-group-commit.md)
 - [Several tasks in one cluster](task-scope.md)
+- [Partial rounds](partial-rounds.md)
 - [Categorical and ordinal tasks](label-types.md)
 - [The metadata of 20,000 sites](twenty-thousand-sites.md)
 - [Restart rules for etcd members](restart-rules.md). **Partly superseded** by [absent-nodes.md](absent-nodes.md)

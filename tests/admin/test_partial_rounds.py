@@ -2,13 +2,15 @@
 
 import io
 import itertools
+import sys
+import threading
 from contextlib import ExitStack
 
 import numpy as np
 import pytest
 from scipy.special import expit, logit
 
-from petrel import Client, NotSavedError, OutcomeUnknownError
+from petrel import Client, NotSavedError
 from petrel.aggregation import Aggregator
 from petrel.client.errors import PredictionError, ProblemError
 from petrel.protocol.credentials import write_credentials
@@ -28,8 +30,9 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.agent.test_agents import AgentSite, wait_for_uploads
-from tests.client.interceptor import Exchange, Interceptor
-from tests.client.ordered_network import drop_receipt
+from tests.client.interceptor import Interceptor
+from tests.client.network import SiteShell, wait_for_process
+from tests.learner import inputs
 
 pytestmark = pytest.mark.slow
 
@@ -144,8 +147,12 @@ def test_cluster_equals_the_aggregator_and_charges_once_per_cycle(tmp_path, clea
         secret=bytes.fromhex(secret),
     )
     image_ids, rhos = [f"image-{index:07d}" for index in range(IMAGE_COUNT)], []
+    reference_labels = np.full((IMAGE_COUNT, len(FINDINGS)), np.nan)
+    reference_labels[::5] = get_signal(image_ids[::5]) > -1
+    network.operator.set_reference_labels(reference_labels)
     for number in range(1, 7):
         part = Part((number - 1) % 4, 4)
+        aggregator.reference_labels = reference_labels if number > 1 else None
         uploads = {i: create_scores(image_ids, 10 * number + i) for i in range(VOTER_COUNT)}
         uploads = {index: scores.astype(np.float16) for index, scores in uploads.items()}
         upload_predictions(network.sites[0], uploads[0])  # The node selects the part.
@@ -181,16 +188,13 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
     cleanup.callback((interceptor := Interceptor(network.cluster)).close)
     raw_client, late_client = (cleanup.enter_context(network.create_client(i)) for i in (6, 7))
     routed = interceptor.route(network.sites[8])
-    client = cleanup.enter_context(Client(routed, state_directory=tmp_path, retry_seconds=0))
+    client = cleanup.enter_context(Client(routed, state_directory=tmp_path))
     first = raw_client.get_round_proxy_set()
     first_scores = create_scores(late_client.get_round_image_ids(), 0)
     whole_scores = create_scores(client.get_proxy_set().image_ids, 1)
     receipt = put_array(raw_client, 1, "key", first.id, first_scores)
-    interceptor.hook = drop_receipt
-    with pytest.raises(OutcomeUnknownError):
-        client.upload_predictions(whole_scores)
-    interceptor.hook = Exchange.relay
-    client.transport.retry_seconds = 60
+    with pytest.raises(SystemExit):  # The job ends before it has stored the receipt.
+        client.upload_predictions(whole_scores, on_receipt=sys.exit)
     network.publish_round()
 
     assert put_array(raw_client, 2, "key", first.id, first_scores).signature == receipt.signature
@@ -213,13 +217,13 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
 
     # The round closes between the encoding and the transfer.
     def close_round_before_upload(exchange):
-        if exchange.command == "POST" and exchange.path.endswith("/uploads"):
-            interceptor.hook = Exchange.relay
-            network.operator.close_round(2)
+        if exchange.command == "POST" and exchange.path.endswith("/2/uploads"):
+            with operator_lock:
+                network.operator.close_round(2)
         exchange.relay()
 
     network.upload_round()
-    interceptor.hook = close_round_before_upload
+    operator_lock, interceptor.hook = threading.Lock(), close_round_before_upload
     receipt = client.upload_predictions(whole_scores)
     assert (receipt.round, parse_part_id(receipt.proxy_set)[1]) == (3, Part(2, 4))
 
@@ -301,3 +305,34 @@ def test_parts_continue_through_operator_procedures_and_a_node_kill(tmp_path, cl
     assert network.operator.get_current_round().part is None
     assert publish_round().manifest.privacy.rho > 0
     assert "Too few scores" not in agent.read_log()
+
+
+def test_built_in_learner_and_its_exported_model_vote_on_each_part(tmp_path, cleanup):
+    image_ids, proxy_labels = inputs.write_images(tmp_path / "proxy", 400, 0)
+    table = inputs.write_table(tmp_path / "set.csv", ["image_id", *inputs.FINDINGS], zip(image_ids))
+    names, labels = inputs.write_images(tmp_path, 60, 1)
+    rows = [[name, index // 2, *labels[index]] for index, name in enumerate(names)]
+    inputs.write_table(tmp_path / "labels.csv", ["path", "patient_id", *inputs.FINDINGS], rows)
+    inputs.write_backbone(tmp_path / "backbone.onnx")
+    cluster = LocalCluster(tmp_path / "cluster", 1, settings=SETTINGS, proxy_set_path=table)
+    network = PartialNetwork(tmp_path, cleanup.enter_context(cluster))
+    site = network.sites[VOTER_COUNT]
+    shell = SiteShell(tmp_path, site)
+    runs = [
+        ["--model=backbone.onnx", "--labels=labels.csv", "--agent-directory=agent"],
+        ["--model=agent/best/model.onnx", "--predict-only", "--agent-directory=exported"],
+    ]
+    for number, options in enumerate(runs, 1):
+        process = shell.start_petrel("agent", *options, "--proxy-images=proxy", "--rounds=1")
+        cleanup.callback(process.kill)
+        for index in range(VOTER_COUNT):
+            logits = np.random.default_rng([number, index]).normal(4 * proxy_labels - 2.5)
+            with network.create_client(index) as client:
+                client.upload_predictions(expit(logits))
+        wait_for_uploads(network, [site])
+        network.operator.close_round(number)
+        result = wait_for_process(process)
+        assert result.returncode == 0, result.stderr
+        with network.create_client(VOTER_COUNT) as client:
+            assert parse_part_id(client.get_receipt(number).proxy_set)[1] == Part(number - 1, 4)
+        assert set(network.operator.get_site_categories().sites[site.name]) == {"eligible"}
