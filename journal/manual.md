@@ -25,6 +25,14 @@ To audit the changelog, we listed the commands, options, settings, SDK signature
 
 Two measurements in `privacy.md` predated version 6 of the rule. `benchmarks/collusion_scan.py sensitivity` had given 29 changed decisions in 100 trials. With its defaults, it now limits no site for shifts of 0, 0.15, 0.3 and 0.5 logits, and no trial changes that. At 1 logit it limits 76 sites, and 51 of 100 trials change up to 6 of them. At 4 logits it limits 78, and 3 trials change one.
 
+`benchmarks/departure_leak.py`, with the manual's command, gave these figures for the best reader and window. Their standard errors are 0.01 to 0.05, so no change is established. The median's column does not depend on the rule, and was not measured again. Neither were the long windows, so the manual now states them without figures.
+
+| Sites | Missed upload, before / now | Departure | New model |
+|---|---|---|---|
+| 40 | 0.05 / 0.05 | 0.12 / 0.11 | 0.05 / 0.11 |
+| 200 | 0.03 / 0.03 | 0.06 / 0.05 | 0.04 / 0.04 |
+| 600 | 0.08 / 0.06 | 0.03 / 0.02 | 0.03 / 0.06 |
+
 ## Which deployment steps were run
 
 | Part | Run | Not run |
