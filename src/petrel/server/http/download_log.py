@@ -1,4 +1,7 @@
-"""One log line per version on the downloads that this node served."""
+"""One log line per version on the downloads that this node served.
+
+It counts requests. Each adds the file's whole size, also if it has a range or is abandoned.
+"""
 
 import asyncio
 from collections.abc import Iterator

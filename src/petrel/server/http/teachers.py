@@ -171,7 +171,7 @@ class TeacherHandlers:
         response = web.StreamResponse(headers={MANIFEST_LENGTH_HEADER: str(len(document))})
         response.content_type = BINARY_MEDIA_TYPE
         file = OpenFile(len(document) + patch.size, prepend_bytes(document, patch.read_block))
-        part = FileRange(f"patch/{version.manifest.signature}", 0, file.size)
+        part = FileRange(f"patch/{version.manifest.signature}", 0, file.size, len(document))
         with self._record_downloads(request, version.manifest, file.size):
             return await stream_range(request, response, file, part, self._get_idle_timeout())
 

@@ -68,6 +68,8 @@ class FileRange(NamedTuple):
     key: str
     offset: int
     stop: int
+    prefix_size: int = 0
+    """In a large file, the bytes before this offset are sent ahead of the others."""
 
 
 class ResumedContent(NamedTuple):

@@ -10,6 +10,12 @@ from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.http.frontend.messages import FileRange, Response
 from petrel.server.listener.connection import BULK_WRITE_BYTES, PublicConnection
 
+PREFIX_PAUSE_SECONDS = 0.05
+"""Lets all workers send their polls' manifests before the patches fill the link's queue.
+
+A site whose manifest is late requests the patch again, from the other node that it polls.
+"""
+
 
 class OpenRequest:
     def __init__(self, request: web.BaseRequest, connection: PublicConnection) -> None:
@@ -52,9 +58,11 @@ class OpenRequest:
         request, offset = self.request, file.offset
         response = web.StreamResponse(status=head.status, headers=head.headers)
         response.content_length = file.stop - offset
+        pause_offset = file.prefix_size if file.stop - file.prefix_size > BULK_WRITE_BYTES else 0
         try:
             while offset < file.stop and request.method == "GET":
-                write_size = min(self.connection.get_write_size(), file.stop - offset)
+                stop = pause_offset if offset < pause_offset else file.stop
+                write_size = min(self.connection.get_write_size(), stop - offset)
                 await self.connection.get_account().acquire_response_bytes(write_size)
                 block: bytes | memoryview = (await read_block(offset))[:write_size]
                 if not block:
@@ -69,6 +77,8 @@ class OpenRequest:
                     await response.prepare(request)
                     await response.write(block)
                 offset += len(block)
+                if offset == pause_offset:
+                    await asyncio.sleep(PREFIX_PAUSE_SECONDS)
         except (ApiError, ConnectionError, TimeoutError) as error:
             if isinstance(error, ApiError) and not response.prepared:
                 raise
