@@ -24,9 +24,11 @@ class TcpInfo(NamedTuple):
 
 def read_tcp_info(connection: socket.socket) -> TcpInfo:
     """Return the defaults on other systems. Raises OSError."""
-    if sys.platform != "linux":
+    data = b""
+    if sys.platform == "linux":
+        data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+    if not data:
         return TcpInfo()
-    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
     fields = TCP_INFO.unpack(data.ljust(TCP_INFO.size, b"\0"))
     timeout_count, data_ms, ack_ms, microseconds, byte_count = fields
     return TcpInfo(timeout_count, microseconds / 1e6, byte_count, data_ms / 1e3, ack_ms / 1e3)

@@ -84,8 +84,7 @@ class Authorizer:
             )
             if not is_recent or not _is_enrolled(self._store.snapshot, digest):
                 await self._store.read_snapshot()
-            if not migrations.is_current(self._store.snapshot):
-                raise UnavailableError("the cluster is starting, or migrating its stored data")
+            _require_started(self._store.snapshot)
             await self._finish_recovery()
             snapshot = self._store.snapshot
             limits = get_limits(snapshot)
@@ -140,9 +139,16 @@ class Authorizer:
 async def confirm_token(store: MetadataStore, token_sha256: str, read_count: int) -> Snapshot:
     """Return `store.read_snapshot_after(read_count)` if it has the token. Raises ApiError."""
     snapshot = await store.read_snapshot_after(read_count)
+    _require_started(snapshot)
     if snapshot.get(records.TOKENS, token_sha256) is None:
         raise ApiError(ErrorCode.INVALID_TOKEN, INVALID_TOKEN_DETAIL)
     return snapshot
+
+
+def _require_started(snapshot: Snapshot) -> None:
+    """Until a restore has loaded its backup, a missing token may still be valid."""
+    if not migrations.is_current(snapshot):
+        raise UnavailableError("the cluster is starting, or migrating its stored data")
 
 
 def _exclude_refused_tokens(digests: Collection[str], check_token: Callable[[str], object]) -> None:
