@@ -58,4 +58,4 @@ The wrong guess was to size the pool by the average test. The longest tests also
 | 500 rounds leave at most 100 etcd keys | One run left 105. The open round's uploads and the markers of refused transactions depend on timing; that run's keys were not recorded | Those keys are left out. The limit is 97, since even 30 rounds leave three markers. The next run had 100 keys, of which 93 count |
 | Any use of `ast.parse`, also by pytest's reports | Python 3.11.7 fails if a finalizer formats a traceback meanwhile. It crashed a whole run | The collector is off during the call |
 
-One timeout of `petrel node declare-lost` beside a disk with syncs of 12 s was not reproduced, and its cause is unknown.
+[A later entry](chance-failures-in-fault-tests.md) has the chance failures of the fault tests.
