@@ -50,6 +50,16 @@ A node that sends a peer no fragments has no evidence. In the two runs whose log
 | Evidence from incoming fragments | An accepted connection does not name its node, and nodes may share an address |
 | A lower bound on the bytes in flight | It would limit every distant connection, and does nothing for a stalled process |
 
+## Timeouts and stragglers in run 3
+
+**The timeouts were mostly not those of uploads.** Round 1 had 4,849, and its 6,000 sites made 11,397 requests for the teacher. Without the busy sites' repetitions and all other failures, at least 3,918 timeouts were the 2 s read timeout of [a download](teacher-distribution.md). Across the load machines, the two counts have a correlation of 0.98. Only 5 uploads began again.
+
+**The cause of the stragglers is not established.** In rounds 1 to 5, four of 30,000 uploads took 122, 127, 137 and 154 s, and all others at most 81 s. They had four different gateways, which logged them as saved when the sites got their receipts. The two of round 1 had links of 100 and 1,000 Mbit/s.
+
+- The gap suggests the SDK's response timeout of 120 s. I guessed that one of the first three requests hung. But on each straggler's load machine, the counts of `GET /v1/site`, `GET /v1/rounds/current` and the upload's `POST` are equal, so none was repeated, and no second attempt began.
+- That leaves the chunks and the progress query. The query after a failover has that timeout. A chunk is kept for up to 600 s while any byte moves, or while the node reports that it is busy.
+- Neither side logs a slow request, so these cannot be told apart. The next run should record each request of an upload that takes over 90 s, with the progress that its probes saw.
+
 ## Enrolment
 
 The guess was one transaction per site. Sites were already enrolled in batches of 50, but a batch takes two requests and about 1.5 s across regions. With 250 per batch, nine local nodes in three regions enrolled 111, 110 and 106 sites per second instead of 31, 29 and 34. The request that only fetches the challenge still takes over a third of that time.

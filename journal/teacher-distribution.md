@@ -51,6 +51,40 @@ One real node sent 7.5 MB to each of 40 sites with the national links, through a
 
 The fixed buffer clearly wins only with a loss-based algorithm behind a queue of seconds. There it also cut a health probe's delay from 2 s to under 0.5 s, and 2 s is the failure detector's timeout. It would limit every distant site to 256 KiB per round trip, so it is not built. Starting slow links first was not tried.
 
+## Duplicate downloads
+
+In the third national run (commit 655038b3), the nodes logged about 10,000 downloads of each version for 6,000 sites. Busy sites explain at most 1,080. The load generator's request counts separate two causes.
+
+| Version | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| File, MB | 22.4 | 2.9 | 6.6 | 6.9 |
+| Logged downloads | 10,525 | 9,642 | 10,352 | 10,444 |
+| `GET` requests for the file | 11,397 | 3,655 | 4,388 | 4,460 |
+| Failed requests of any kind; of which timeouts | 5,248; 4,849 | 535; 159 | 853; 713 | 899; 677 |
+| Publication to download, p50; p99, s | 16.0; 31.0 | 2.2; 7.7 | 4.7; 10.5 | 4.9; 10.1 |
+
+**Version 1 has resumed downloads.** On saturated links, the read timeout of 2 s expires, and the site continues with a range. The log counts each such request with the file's whole size. The timeout also detects a dead node, so it is unchanged.
+
+**Later versions had real duplicates.** The log's count is 6,000 plus the `GET` requests, so every site's poll was answered with the patch. Without the busy sites and all failures, at least 34 to 41% of the sites still requested it again. The manifest shared its first write with the patch, and waited in the link's queue behind other sites' patches. With the tunnel's packets of 60 kB, a node's 222 initial windows hold 133 MB, or 0.45 s. The second poll's small answer won by more than the SDK's 0.25 s, and the site downloaded from that node, in another region.
+
+A worker now sends the manifest by itself, and a patch of over 256 KiB follows after 50 ms. `experiments/duplicate_downloads.py` runs 120 sites on three nodes with uplinks of 430 Mbit/s. The table has versions 3 to 5, of 0.7 to 0.9 MB. The variants ran side by side at a load average near 200, the first run with 2 workers per node and the others with 8. The byte count is a difference of interface counters, and was up to 8% too low in some runs.
+
+| Variant | Second requests, by run | Bytes received per byte needed | Publication to the last download, s |
+|---|---|---|---|
+| Before | 46, 69, 47; 45, 73, 52; 67, 70, 66 | 1.33 to 1.57 | 1.5 to 2.2 |
+| Manifest first, no pause | 0, 0, 2; 6, 31, 25 | 0.93 to 1.24 | 1.3 to 1.8 |
+| **Manifest first, 50 ms** | 0 in all nine | 0.92 to 1.02 | 1.2 to 1.6 |
+
+**With packets of 1,500 bytes there is no gain,** because the initial windows are small. In three runs of versions 2 to 5, the old code had 0 to 6 second requests. The new code had none in nine versions, and 8, 31 and 41 in the others, with at most 1.04 times the bytes. The 31 and 41 were in one run, and 40 sites are one node's, so a node that lacked a core is the likely cause; that was not established. The change has not run on separate machines.
+
+A longer grace in the SDK was not built, because every site of a silent node would wait for it.
+
+Wrong guesses:
+
+- **A queue or a slot limit delays the downloads.** Every node started within 0.23 s of the publication of version 2, and each site has a reserved bulk slot. `last_start_seconds` reached 10 s, but it includes resumed requests and the busy sites' nine sequential repetitions.
+- **The nodes caused version 2's p99.** One load machine did. Without it, the p99 was 4.1 s instead of 7.7.
+- **The limit is that of 27 links.** The sites share 18 machines. At an assumed 300 MB/s each, version 3 needs 7.3 s, and 90% of the sites had it after 7.2 s.
+
 ## Not built
 
 - **The state on only f + 1 nodes before the publication.** The publication already waits for only the fastest f + 1, and each of those would receive as much as now. In the national run, the state was synced before the codes.
