@@ -53,7 +53,9 @@ def test_cluster_of_distilling_sites_equals_aggregator_in_every_round(tmp_path):
             assert labels.tobytes() == expected.tobytes(), f"round {round_number} differs"
             for network, column in zip(networks, labels.T, strict=True):
                 network.finish_round(column)
-            wait_for_scan(cluster, round_number)
+            # The deletion is periodic, so the next round does not wait for it.
+            wait_for_scan(cluster, round_number - 1)
+        wait_for_scan(cluster, ROUND_COUNT)
 
     assert {(index, 0) for index in range(6)} <= aggregator.excluded_until.keys()
     assert not np.isnan(labels).any()
