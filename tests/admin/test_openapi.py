@@ -20,16 +20,19 @@ CHECKS = [
 # Generated requests revoke the caller's own token, so that route runs last. With it run the
 # routes that always need the cluster key, which the generator cannot prove.
 REFUSED_OPERATIONS = ["declare_fork", "recover_operator", "revoke_operator"]
+OPERATOR_SELECTION = [
+    "--include-tag=operator",
+    *(f"--exclude-operation-id={name}" for name in REFUSED_OPERATIONS),
+]
 SELECTIONS = {
     "site": [
         "--include-tag=site",
         "--include-tag=public",
         "--exclude-operation-id=recover_operator",
     ],
-    "operator": [
-        "--include-tag=operator",
-        *(f"--exclude-operation-id={name}" for name in REFUSED_OPERATIONS),
-    ],
+    # On a busy machine, one test of all operator routes would approach its timeout.
+    "operator_a_to_p": [*OPERATOR_SELECTION, "--exclude-path-regex=^(?!/v1/admin/[a-p])"],
+    "operator_others": [*OPERATOR_SELECTION, "--exclude-path-regex=^/v1/admin/[a-p]"],
     "revoking_operator": [f"--include-operation-id={name}" for name in REFUSED_OPERATIONS],
 }
 CONFIGURATION = """

@@ -136,7 +136,9 @@ def list_extreme_requests(route, values, headers):
 
 
 @pytest.mark.slow
-def test_every_route_survives_extreme_requests_while_honest_uploads_finish(network):
+@pytest.mark.parametrize("parity", [0, 1])
+def test_every_route_survives_extreme_requests_while_honest_uploads_finish(network, parity):
+    """On a busy machine, one test of all routes would approach its timeout."""
     operator, site = network.operator, network.credentials[-1]
 
     def list_failures(route):
@@ -160,7 +162,7 @@ def test_every_route_survives_extreme_requests_while_honest_uploads_finish(netwo
     with ThreadPoolExecutor(1) as pool:
         for index in SITE_INDICES:
             uploads.append(pool.submit(network.upload_round, [index]))
-            for route in routes[index :: len(SITE_INDICES)]:
+            for route in routes[parity::2][index :: len(SITE_INDICES)]:
                 failures += list_failures(route)
 
     assert len(routes) > 70 and failures == []
