@@ -166,6 +166,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [An independent check of scan order, vote version 1 and etcd in 0.5.0](independent-check-0.5-server.md)
 - [An independent check of the site features of 0.5.0](independent-check-0.5-sites.md)
 - [An independent check of the new features of 0.5.0 in one sequence](independent-check-0.5-features.md)
+- [An independent check of the promises of 0.5.0](independent-check-0.5-promises.md)
 - [Independent checks of 0.4.0](independent-check-0.4.md)
 - [An independent check of the promises of 0.3.0](independent-check-0.3.md)
 - [An independent check of version 3](independent-check.md)
