@@ -201,8 +201,9 @@ def test_node_that_dies_while_it_joins_can_be_removed(tmp_path):
                 return None if HELD_PATH.exists() else "no request is held"
 
             await wait_until_resolved(get_problem)
-            kill_nodes([node])
+            # Another node removes the dead learner at once, and that request must not be held.
             HOLD_POINT_PATH.unlink()
+            kill_nodes([node])
             HELD_PATH.unlink()
             await remove_node(run, node)
             node.start()
