@@ -127,3 +127,4 @@ matter only with real links, unequal machines and gigabytes per node, which one 
 4. Does every receipt survive a power cut of all nodes during a burst, at a quarter of the images?
 
 The machines are as in run 1, which is the smallest cluster that stores a round without a region.
+5. Added after round 6: over 40% of the sites downloaded the patch twice. Does the fix bring the wait below 15 s?
