@@ -175,3 +175,75 @@ shards: the slowest node needed 5.3 and 4.2 s for its own, against 2.0 before. T
 burst pauses caching and the absent node's slices must be decoded, but no run isolated it.
 
 Between 806 and 816 of the 842 honest sites beat their own model on the findings that they have labels for.
+
+## The summary that the manual had
+
+These figures predate release 0.4.0.
+
+### The reference cluster
+
+The reference cluster is nine virtual machines with two AMD EPYC cores and 8 GiB each. Its sites run the
+SDK on twelve other machines, 60 ms away. Its links carried 164 to 244 MB/s per node. The network is a
+tunnel that uses the nodes' cores, and processors differ up to twofold, so the slowest node sets the pace.
+
+*Realistic traffic* spreads the arrivals over 200 s, and its predictions change as those of distilling
+sites do. Three clusters of commit 6b23541 ran `benchmarks/round.py remote --realistic --burst-rounds 4`:
+one to version 10, and two to version 6. The other rows are one run each. A limit is what the hardware
+would allow, calculated from the links or estimated.
+
+| Figure | Measured | Goal | Limit |
+|---|---|---|---|
+| Teacher wait, realistic traffic, versions 5 to 10 | **2.7 to 3.9 s** | 2.5 s | 1.5 s |
+| Server CPU for such a round | **598 to 747 core-s** | 450 | 250 |
+| Burst, versions 2 to 4 | **31 to 38 s** | 18 s | 12 s |
+| Burst of 40 MB float16 bodies | **47 s** | 46 s | 24 s |
+| Teacher wait with the coordinator destroyed 0.5 s after the close, which came 40 s after a burst | 3.7 s | 4 s | 3 s |
+| Teacher wait of version 1 | 20 to 24 s | 25 s | 12 s |
+| The same on 3 nodes of 8 cores | **34 s** | 25 s | 12 s |
+| Burst throughput, 27 nodes against 9 | **1.4 x** | 2.2 x | 3 x |
+| 5,000 sites without the SDK: close to publish of version 2 | **21.5 s** | 20 s | 12 s |
+| Peak memory of a node beside its vote cache | 658 MiB | 768 MiB | |
+
+- **Teacher wait** is 1.5 to 2.2 s of publication, and then the download of a patch of 2.4 to 2.7 MB.
+  Sites whose predictions are noisier get [larger patches](../docs/accuracy.md#the-misses).
+- **Version 1** first waits about 10 s for the collusion scan, and every site downloads it whole. On three
+  nodes, that download takes most of the time. A later version also waits for the scan of each finding in
+  which a cell has a [first release](../docs/combining.md#in-a-cluster); the table predates that.
+- **Bursts** are limited by CPU. The tunnel and other tenants take about half of the slowest node's.
+- **Three nodes of 8 cores** need about 410 core-s for a round with arrivals over 150 s, and have a
+  teacher wait of 2.1 to 2.6 s at versions 2 and 3.
+- **5,000 sites** all get their receipts within 352 s, after many timeouts and retries. Their votes exceed
+  the cache, a node needs 1.1 GiB beside it, and version 1 takes 118 s to publish.
+
+### More cores
+
+Three nodes ran on loopback on one 32-core machine, with 24 cores in all and with 6. Each cell is the
+ratio of the medians of three runs.
+
+| Speed on 24 cores over that on 6 | 600 sites | 200 sites | Goal | Limit |
+|---|---|---|---|---|
+| Burst | 2.7 x | **1.4 x** | 2.5 x | 4 x |
+| Close to publish | 2.0 x | **1.7 x** | 2 x | 4 x |
+
+The 200-site runs are `benchmarks/round.py local --sites 200 --body votes --node-cores CORES` at commit
+f34d15a, with all nodes on one virtual disk. The 600-site runs are of earlier commits: the
+publication at 874319f, and the burst with `benchmarks/burst.py` at dee4514, which keeps its data in
+memory and publishes no teacher.
+Every node assembles the whole teacher, which no further core shortens.
+
+### 1,000 machines
+
+`benchmarks/training_sites.py` ran the reference cluster at commit 05b42e1 with 991 one-core machines,
+60 ms away. Each trained its own model on synthetic data, uploaded through the SDK and distilled; 149 of
+them sent bad predictions. All sites uploaded at once, and the coordinator's machine was destroyed 22 s
+into the uploads of round 3. Every site got its receipt and its teacher in every round.
+
+| Round | Teacher wait, s | Close to publish, s | Receipt latency p50 / p99, s | Teacher's AUROC | Median student's AUROC |
+|---|---|---|---|---|---|
+| 1 | 27.1 | 15.8 | 32 / 55 | 0.879 | 0.841 |
+| 2 | 4.1 | 2.6 | 25 / 51 | 0.879 | 0.845 |
+| 3 | 9.0 | 7.2 | 23 / 45 | 0.878 | 0.845 |
+| 4 | 7.5 | 5.1 | 29 / 57 | 0.878 | 0.844 |
+
+Alone, the median site scores 0.659, and 0.794 on the findings that it has labels for, where its student
+scores 0.828. Rounds 3 and 4 closed straight after a burst, with eight nodes computing the shards of nine.

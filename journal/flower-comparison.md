@@ -85,3 +85,22 @@ a measured gain.
 | Combine | 74 (67 to 77) | 3.2 (3.0 to 3.9) | 4.1 (4.0 to 4.4) |
 | Last upload to last download | 121 (116 to 123) | 10 (10 to 14) | 15 (15 to 17) |
 | Server CPU | 140 (139 to 145) | 84 (80 to 89) | 54 (51 to 60) |
+
+## Repeated for release 0.5.0
+
+The method is the same, on a machine that ran nothing else, but with 200 sites, so that Flower needs half of the
+memory. Petrel was at commit 8b396636, and ran once with Flower's arrays and once with `--sdk`. Its round is the burst
+plus the teacher wait, and every teacher was checked. The three runs are in order.
+
+| Seconds | Flower | Petrel, float16 | Petrel, SDK |
+|---|---|---|---|
+| Whole round | 247, 161, 158 | 63.9, 57.9, 57.0 | 41.9, 45.5, 44.9 |
+| Upload | 51, 24, 22 | 27.8, 27.0, 24.9 | 14.1, 15.7, 16.3 |
+| Combine | 136, 78, 77 | 29.2, 25.5, 26.4 | 25.4, 27.4, 26.2 |
+| Server CPU | 264, 172, 168 | 127, 115, 113 | 84, 92, 90 |
+| Ratio of the medians | | **2.8** | **3.6** |
+
+**The goal of 10 is missed, and the ratio has fallen.** The site counts and machines differ, so the fall is not
+measured side by side. Uploads per site take half as long as before, but combining takes 26 s instead of 10. The likely
+cause is that version 1 now waits for the collusion scan, whose cost hardly depends on the sites: with 40 sites on six
+cores, version 1 takes 5.7 s to publish and version 2 takes 1.1 s. A later round would compare better; it was not run.

@@ -128,3 +128,59 @@ matter only with real links, unequal machines and gigabytes per node, which one 
 
 The machines are as in run 1, which is the smallest cluster that stores a round without a region.
 5. Added after round 6: over 40% of the sites downloaded the patch twice. Does the fix bring the wait below 15 s?
+
+## Run 3: results
+
+One cluster ran rounds 1 to 6 on commit 655038b3, and rounds 7 to 10 on 45fcc829, which has the fix of the
+[duplicate downloads](teacher-distribution.md). Links carried 130 to 418 MB/s (median 324), and disks 227 to 395 MB/s.
+Seven servers lost 29 to 38% of their CPU time to other tenants. Each round had all 6,000 receipts, and each version
+equals the reference in 472,320 cells. The run cost 244 core-hours.
+
+Rounds were closed by command, so that a slow burst could not end the run. That took 1.2 to 1.7 s, which the teacher
+wait does not include. The close came 140 s after the start in rounds 1 to 6 and 110 s later on, or else after the last
+receipt. The next burst began 70 to 75 s after the publication.
+
+| Round | Burst, s | Receipts' p99, s | Last receipt to close, s | Close to publication, s | Teacher wait, s | File, MB | `not_durable` |
+|---|---|---|---|---|---|---|---|
+| 1 | **154** | 64 | 3 | 19.0 | 50.2 | 22.4 | 0 |
+| 2, starts 26 s apart | 76 | 58 | 66 | 5.4 | 13.1 | 2.9 | 0 |
+| 3 | **127** | 51 | 15 | 5.4 | **15.9** | 6.6 | 0 |
+| 4 | 73 | 47 | 69 | 5.6 | **15.8** | 6.9 | 0 |
+| 5, a region killed 2 s after the close | **137** | 64 | 5 | 8.5 | 19.6 | 7.3 | 179 |
+| 6, a region killed at the peak | 117 | 111 | 29 | 18.9 | **30.7** | 7.6 | 1,956 |
+| 7 | **149** | 57 | 2 | 6.2 | **17.7** | 7.8 | 0 |
+| 8 | **182** | 74 | 2 | 5.1 | **17.2** | 7.8 | 122 |
+| 9 | 78 | 50 | 35 | 6.1 | **18.6** | 8.4 | 18 |
+| 10 | 116 | 59 | 2 | 5.5 | **16.8** | 7.7 | 0 |
+
+1. **The steady teacher wait misses 15 s by 1 to 4 s.** The patch settles near 7.8 MB. A site with 10 Mbit/s needs
+   6.2 s for it, so with 5.5 s of publication and 0.4 s of verification the floor is 12 s. The 18 load machines need
+   about 8.7 s to receive 47 GB at an assumed 300 MB/s each, so the benchmark is probably part of the limit.
+2. **Bursts no longer restart uploads:** at most 179 retries after `not_durable`, against 3,400. But seven uploads of
+   54,000 took 116 to 182 s, one or two in six of the rounds, and [their cause is open](simultaneous-burst.md).
+3. **A region's loss at the close meets its goal,** with 19.6 s against no publication in 334 s. The run was kinder than
+   run 2: the previous scan had finished, and a single late upload gave the standbys about a minute to fill their
+   caches. So it does not show which of the [changes](lost-region-at-close.md) were needed.
+   **The loss at the peak misses it by 0.7 s.** Every node had its own shards after 6 s, and the rest took 8 s more.
+   The restart of etcd without the dead nodes took 9 s, and ended just before the close; during the publication it would
+   have added that time. This region had been back for only 80 s.
+4. **The power cut lost no receipt.** In a new cluster with 250,000 images, the three regions lost power and their
+   unsynced writes within 4 s, after about 3,000 receipts. The last member served 21 s after the nodes' restart,
+   without an operator. The burst took 72 s, and the teacher of all 6,000 uploads equals the reference.
+5. **The fix of the duplicates did not shorten the wait,** which was our wrong guess. Requests for the patch fell only
+   from about 4,400 to 3,000 to 3,500, while timeouts doubled, and the patch was 15% larger. Per megabyte, the time from
+   the publication to the 99th percentile was 1.5 to 1.6 s before and 1.5 s after.
+
+Enrolment and preparation took under 2.5 minutes, against over 4.
+
+### What three designs have left
+
+| Goal | Run 1: drop the slowest holder | Run 2: keep it, delegate decoding | Run 3: keep congested peers, decode once | Remaining cause |
+|---|---|---|---|---|
+| Teacher wait, 15 s | 131 | 29 | 16 to 19 | The patch's size on saturated links, after 5.5 s of publication |
+| A lost region, 30 s | Not run | Over 334 | 20 and 31 | Shards that no standby has cached |
+| Burst, 120 s | 164 to 172 | 118 to 139 | 73 to 182 | Single uploads that stall |
+| Publication of version 1, 30 s | 176 | 18 | 19 | Met |
+
+The next steps are to log the requests of any upload that takes over 90 s, to give the sites more machines, and to
+shorten the statistics (2.3 s) and the shards (2.5 s).
