@@ -194,8 +194,10 @@ def test_rounds_that_close_during_a_scan_get_its_limits(tmp_path, cluster, sites
     """The scan fails until two more rounds have closed, and each disk loses its uploads once."""
     (tmp_path / "scan.fails").touch()
     number = block_later_scan(tmp_path, cluster, sites)
-    for _ in range(2):
-        upload_round(sites, shift=0)
+    upload_round(sites, shift=0)
+    # Until the close, which follows the last receipt, another upload would be taken for a retry.
+    wait_until(lambda: cluster.operator.get_current_round().round == number + 2)
+    upload_round(sites, shift=0)
     for index in range(3):
         wait_until(lambda: count_stored_uploads(cluster, number) == 3 * SITE_COUNT)
         for path in list((cluster.get_data_directory(index) / f"fragments/{number}").iterdir()):
