@@ -26,7 +26,7 @@ from load_suite.summary import (
 from load_suite.traffic import Traffic
 from load_suite.worker import RoundHooks, Worker, Workload
 
-from petrel.client.operator import OperatorClient
+from petrel.client.operator import OperatorClient, sites
 from petrel.protocol.errors import PetrelError
 from petrel.provisioning.cluster_directory import get_node_path
 from petrel.simulation.local_cluster import LocalCluster
@@ -297,6 +297,8 @@ def run_local(
         options, (images, findings), select_close(options, kill_at == "close")
     )
     node_python = get_node_python(options["node_checkout"])
+    if options["node_checkout"]:
+        sites.MAX_SITES_PER_ENROLMENT = 50  # The limit of 0.4.0. Enrolment is not timed.
     settings = {"round.period_seconds": 0}
     if workload.close_by != "deadline":
         settings["round.window_seconds"] = 86400

@@ -137,7 +137,7 @@ Seven servers lost 29 to 38% of their CPU time to other tenants. Each round had 
 equals the reference in 472,320 cells. The run cost 244 core-hours.
 
 Rounds were closed by command, so that a slow burst could not end the run. That took 1.2 to 1.7 s, which the teacher
-wait does not include. The close came 140 s after the start in rounds 1 to 6 and 110 s later on, or else after the last
+wait does not include. The close came 140 s after the start in rounds 1 to 6 and 110 s after it in the others, or else after the last
 receipt. The next burst began 70 to 75 s after the publication.
 
 | Round | Burst, s | Receipts' p99, s | Last receipt to close, s | Close to publication, s | Teacher wait, s | File, MB | `not_durable` |
