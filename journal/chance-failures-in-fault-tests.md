@@ -32,7 +32,7 @@ The first guess was the support test. It was wrong: a cell that fails is still p
 
 ## Failures on real processes
 
-The load average was 90 to 260 on 32 cores, which makes races far more likely than in CI.
+The load average was 60 to 290 on 32 cores, which makes races far more likely than in CI.
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -50,5 +50,9 @@ supervisor was in progress.
 
 ## What remains
 
-The smallest margins are whole-test timeouts. In a CI run at twice the usual load, the distilling sites took 1,060 s of
-their 1,200 s.
+There were 553 further runs of single tests or files. Six failed: the joining node and the stopped workers above, three
+without `promtool`, and one whose checkout was updated under it. A whole CI run then passed. Most tests ran only a few
+times, so a race that hits one test in 1% of its runs may well remain.
+
+The smallest margins were whole-test timeouts. On the loaded machine, the distilling sites took 1,060 s of their
+1,200 s. Each round now overlaps the previous one's deletion, and one run then took 254 s.
