@@ -62,7 +62,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [From the deadline to the publication](deadline-to-publication.md). **Partly superseded** by [national-publication.md](national-publication.md)
 - [Publishing a national round, and one slow node](national-publication.md)
 - [Publication and download](publication.md)
-- [A publication waits for every earlier collusion scan](scan-order.md)
+- [A publication waits for every earlier collusion scan](scan-order.md). **Partly superseded** by [lost-region-at-close.md](lost-region-at-close.md)
+- [A region that is lost at the close](lost-region-at-close.md)
 - [Computing a teacher in worker processes](compute-workers.md)
 - [The kernel, and what else is in C](kernel.md). **Partly superseded** by [native-scan-and-sums.md](native-scan-and-sums.md)
 - [The scan's scores and the clipped sums at 6,000 sites](native-scan-and-sums.md)

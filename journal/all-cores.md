@@ -18,7 +18,7 @@ waited to get the GIL back from the threads that were meant to relieve it.
 ## Variants of the real node
 
 Five nodes, each with the budgets of seven cores, received 80 float16 bodies of 40 MB at once. Data
-was on tmpfs. The variants were switched within one running cluster, in two sessions.
+was on tmpfs. The variants were switched within one running cluster, in two series of runs.
 
 | Variant | Burst, s | MB/s per node | The loop's share of a core |
 |---|---|---|---|

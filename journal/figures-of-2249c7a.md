@@ -33,7 +33,7 @@ reference cluster, without restarts. Every site got its receipts, and every teac
 - Version 1 waits for its collusion scan (38 s), searches for each label in several passes, and has no patch.
 - Close to publish is 0.5 s of statistics and at least 1 s of shards.
 - A round's CPU time includes most of the previous round's collusion scan.
-- The cache, with the [standby](../docs/recovery.md#shards-of-an-absent-node) copies, peaked at 1,133 to
+- The cache, with the [standby](early-rebuild.md) copies, peaked at 1,133 to
   1,612 MiB per node. Each node's peak was 444 to 631 MiB above its cache's; the two need not coincide.
 
 With the coordinator's machine destroyed 0.7 s after the close, teacher wait p99 was 3.6 s, against a
