@@ -79,6 +79,9 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
                 )
 
         expected = wait_until(lambda: fetch_list(0))
+        # A background loop stores the list, and the command does not wait for it.
+        stored_path = cluster.get_data_directory(1) / "etcd" / "endpoints.json"
+        wait_until(lambda: stored_path.exists() and stored_path.read_bytes() == expected)
         cluster.kill_node(1)
         cluster.start_node(1)
 
