@@ -15,6 +15,22 @@ load generator. Every teacher was checked, and no receipt was missing. Each cell
 Every goal is missed. The bursts' ranges overlap, so their gain is not established. Memory has grown by about
 100 MiB. The benchmark does not separate the vote cache, so the limit of 768 MiB beside it is unchecked.
 
+## Repeated on 9d68b7b6
+
+The same command ran after partial rounds, label types and the changes for the third national run.
+
+| Run | Teacher wait p99, s | Close to publish, s | Burst, s | Server CPU, core-s | CPU per upload, ms | Peak memory, MiB |
+|---|---|---|---|---|---|---|
+| Old 1 | 16.96, 2.17, 2.40 | 14.59, 1.85, 2.10 | 24.7, 13.6, 22.6 | 595, 299, 342 | 545, 298, 365 | 684, 646, 653 |
+| New 1 | 10.20, 2.28, 2.18 | 8.61, 2.05, 1.86 | 18.9, 19.3, 17.1 | 288, 219, 214 | 226, 225, 213 | 783, 811, 828 |
+| Old 2 | 13.87, 1.94, 2.08 | 12.11, 1.66, 1.80 | 19.8, 19.7, 13.4 | 393, 302, 285 | 308, 322, 276 | 682, 614, 649 |
+| New 2 | 12.06, 2.37, 2.76 | 10.22, 2.09, 2.44 | 15.1, 22.2, 18.1 | 337, 283, 270 | 260, 316, 277 | 884, 760, 938 |
+| Old 3 | 17.32, 2.47, 2.75 | 15.18, 2.06, 2.45 | 22.6, 19.8, 15.2 | 491, 404, 395 | 384, 412, 402 | 684, 657, 746 |
+| New 3 | 10.63, 1.89, 1.91 | 8.85, 1.66, 1.61 | 15.1, 19.4, 16.0 | 281, 230, 207 | 215, 256, 216 | 757, 782, 822 |
+
+The gains in CPU and for version 1 held. Those of the burst and of later versions did not. Three further runs of the
+same server code on another machine had bursts of 8 to 20 s, so the machine, probably its one disk, sets them.
+
 ## Earlier: the cost of the fixes in 0.4.0
 
 These compare 0.4.0 with 0.3.0 on three nodes on loopback,

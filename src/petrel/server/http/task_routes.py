@@ -12,6 +12,8 @@ from petrel.protocol.errors import ApiError
 from petrel.protocol.tasks import get_task_route
 from petrel.server.http.access import confirm_token
 from petrel.server.http.admission import TOKEN_SHA256
+from petrel.server.http.exchange import EXCHANGE, DeferredAnswerError
+from petrel.server.http.frontend.messages import ExcludedTokens
 from petrel.server.http.responses import create_problem_response
 from petrel.server.logs import bind_task_name
 
@@ -36,6 +38,9 @@ class TaskRoutes:
         self, route_key: tuple[str, str], request: web.Request
     ) -> web.StreamResponse:
         if (task := request.match_info["task"]) not in self._handlers:
+            # A shared request has no token of its own, so its sites must be answered singly.
+            if shared_digests := request[EXCHANGE].head.shared_tokens:
+                raise DeferredAnswerError(ExcludedTokens(list(shared_digests)))
             # Only the holder of a token learns which tasks exist.
             await confirm_token(
                 self._store, request.get(TOKEN_SHA256, ""), self._store.started_read_count
