@@ -58,3 +58,10 @@ None of these was reproduced, so their rates are unknown.
 - `test_standby.py` once warned of a temporary file that was already deleted. No temporary file outlived its test when they were counted, and the warning cannot fail a run.
 - The fragment reconciler takes a replaced index object for a lost directory. An index that is evicted before its directory exists could cause a false report within one pass. That costs one increment of the epoch, whereas the simple remedies could miss a real loss.
 - `test_attempt_budget.py` replaces a directory with a file, and the node could recreate the directory in between.
+
+## Whole runs after these changes
+
+Two of three passed. The third failed on `test_older_of_two_concurrent_backups_neither_commits_nor_deletes`: the newer
+backup had deleted a superseded file of which the older one still had to write a second copy. The older one rightly
+failed, but called the file "missing or damaged". A failed backup to a bucket now compares the index's ETag, and names
+the other backup. The test is unchanged. So rare races remain, and one whole run in three may still find one.

@@ -53,7 +53,7 @@ partial rounds or label types under node faults.
 
 | Finding | Outcome |
 |---|---|
-| Valid tokens got 401 on a task other than the default, just after a node's start. The SDK does not retry that, so `wait_for_teacher` raised. 5 sites got it in the first run, and 2 in the last | The first run showed it during a restore, and we blamed tokens that were not loaded yet. 3df07fe5 closed that gap, but the last run showed the error after a plain restart. A poll that a node shares among several sites has no token of its own, and a task's first request was checked as if it had. **Open at 27cb0d2d, and fixed afterwards as described here; the whole check was not repeated.** The window is short: 8 restarts of one node under polls did not hit it. On a task that does not exist it stays open, and 366 of 842 polls got 401 instead of 404. Raising `DeferredAnswerError` for a shared request before that check in `task_routes.py` gave 0 of 783, in an installed copy |
+| Valid tokens got 401 on a task other than the default, just after a node's start. The SDK does not retry that, so `wait_for_teacher` raised. 5 sites got it in the first run, and 2 in the last | The first run showed it during a restore, and we blamed tokens that were not loaded yet. 3df07fe5 closed that gap, but the last run showed the error after a plain restart. A poll that a node shares among several sites has no token of its own, and a task's first request was checked as if it had. **Open at 27cb0d2d, and fixed afterwards as described here.** The same steps then ran on 627a6260: 210 versions, no violation and no 401. The window is short: 8 restarts of one node under polls did not hit it. On a task that does not exist it stays open, and 366 of 842 polls got 401 instead of 404. Raising `DeferredAnswerError` for a shared request before that check in `task_routes.py` gave 0 of 783, in an installed copy |
 | A fork of the process, while another thread was in an SDK call, left the state directory locked. Every site that shared it stopped without a message. The testbed's own fork revealed it | Fixed in ca1c082b |
 | After a restore, `wait_for_teacher` keeps waiting for a lost round. If every site waits, nobody uploads | A known issue. The recorded sites upload again after a timeout |
 | With partial rounds, the preview of a proxy-set update called 63.8% of a set range images, where the parts made it 100% | Fixed in 891c7cf8 |

@@ -11,6 +11,7 @@ import pytest
 from petrel import Client
 from petrel.client.operator import OperatorClient, backup_directory
 from petrel.protocol.errors import PetrelError
+from petrel.provisioning.backup_bucket import BucketStorage
 from petrel.storage.buckets import Bucket
 from tests.admin.disk_copies import (
     copy_disks,
@@ -136,6 +137,21 @@ def test_older_of_two_concurrent_backups_neither_commits_nor_deletes(store, netw
 
     assert "another backup changed" in run_backup(network, "create", "concurrent", exit_code=1)
     assert [run_backup(network, "verify", "concurrent")["latest_version"]] == versions
+
+
+@pytest.mark.parametrize(("writer_index", "expected"), [(0, "is missing"), (1, "another backup")])
+def test_missing_file_is_attributed_to_another_backup_only_if_one_has_committed(
+    store, writer_index, expected
+):
+    storages = [BucketStorage(f"s3://{BUCKET}/attribution-{writer_index}") for _ in range(2)]
+
+    def commit_and_miss_file():
+        with storages[0].exclude_other_writers("index"):
+            storages[writer_index].write_file("index", b"new")
+            raise backup_directory.BackupError("a file is missing")
+
+    with pytest.raises(backup_directory.BackupError, match=expected):
+        commit_and_miss_file()
 
 
 def test_refusal_of_the_store_is_not_taken_for_damage(store, network, monkeypatch):

@@ -44,23 +44,35 @@ class BucketStorage:
             self._bucket.write_object(key, content)
             return
         try:
-            self._bucket.replace_object(key, content, self._expected_etags[key])
+            etag = self._bucket.replace_object(key, content, self._expected_etags[key])
         except WriteConflictError as error:
-            raise BackupError(
-                f"another backup changed {self.get_location(key)} meanwhile; repeat the command"
-            ) from error
+            raise self._create_conflict_error(key) from error
+        self._expected_etags[key] = etag
 
     def delete_file(self, key: str) -> None:
         self._bucket.delete_object(key)
 
     @contextmanager
     def exclude_other_writers(self, index_key: str) -> Iterator[None]:
-        status = self._bucket.list_objects(index_key).get(index_key)
-        self._expected_etags[index_key] = status.etag if status else None
+        self._expected_etags[index_key] = self._fetch_etag(index_key)
         try:
             yield
+        except BackupError as error:
+            # The backup that finished first deletes superseded files, which this one then misses.
+            if self._fetch_etag(index_key) != self._expected_etags[index_key]:
+                raise self._create_conflict_error(index_key) from error
+            raise
         finally:
             self._expected_etags.clear()
+
+    def _fetch_etag(self, key: str) -> str | None:
+        status = self._bucket.list_objects(key).get(key)
+        return status.etag if status else None
+
+    def _create_conflict_error(self, key: str) -> BackupError:
+        return BackupError(
+            f"another backup changed {self.get_location(key)} meanwhile; repeat the command"
+        )
 
 
 def _convert_status(status: ObjectStatus) -> FileStatus:
