@@ -7,6 +7,7 @@ import sysconfig
 from pathlib import Path
 
 RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4 = "039d992", "2249c7a", "900b096", "5471d7c"
+RELEASE_0_5 = "9c76ab69"
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
 
 
