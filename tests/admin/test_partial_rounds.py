@@ -160,7 +160,10 @@ def test_cluster_equals_the_aggregator_and_charges_once_per_cycle(tmp_path, clea
             assert (
                 client.get_round_image_ids() == select_part_rows(part, np.array(image_ids)).tolist()
             )
-            client.upload_predictions(select_part_rows(part, uploads[1]))
+            part_scores = select_part_rows(part, uploads[1])
+            with pytest.raises(PredictionError, match="Name the part"):
+                client.upload_predictions(part_scores)
+            client.upload_predictions(part_scores, proxy_set_id=client.get_round_proxy_set().id)
         for index in range(2, VOTER_COUNT):
             with network.create_client(index) as client:
                 receipt = client.upload_predictions(uploads[index])

@@ -100,6 +100,22 @@ def test_call_overrides_the_clients_set_and_that_overrides_the_environment(order
         assert client.get_teacher(1, proxy_set_id=updated.id).image_ids == updated.image_ids
 
 
+@pytest.mark.parametrize("method", ["get_round_proxy_set", "get_newest_proxy_set"])
+def test_default_set_does_not_name_an_array_once_another_sets_ids_were_read(ordered, method):
+    site, template = enrol_site(ordered)
+    ordered.update_proxy_set()
+    ordered.abandon_round()
+    with ordered.create_client(site, proxy_set_id=template.id) as client:
+        selected = getattr(client, method)()
+        assert client.validate_predictions(ordered.create_scores(template, 0)).is_valid
+        scores = ordered.create_scores(selected, 0)  # It reads `image_ids`.
+        with pytest.raises(PredictionError, match=f"{template.id}.*{selected.id}"):
+            client.upload_predictions(scores)
+        assert client.validate_predictions(scores, proxy_set_id=selected.id).is_valid
+        client.proxy_set_id = selected.id
+        assert client.upload_predictions(scores).proxy_set == selected.id
+
+
 def test_unknown_set_is_refused_before_any_wait(ordered):
     site, template = enrol_site(ordered)
     with ordered.create_client(site, proxy_set_id="0" * 64) as client:

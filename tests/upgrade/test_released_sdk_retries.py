@@ -1,4 +1,4 @@
-"""The 0.4.0 SDK recognizes a retry by its body, so nothing may change the salt that it reads."""
+"""The 0.4.0 SDK's retries count once, and its uploads are refused where their order is unknown."""
 
 from contextlib import closing
 
@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from tests.client.interceptor import Exchange, Interceptor
-from tests.client.network import SiteShell
-from tests.client.ordered_network import drop_receipt
+from tests.client.network import SiteShell, wait_for_process
+from tests.client.ordered_network import drop_receipt, start_ordered_network
 from tests.upgrade.released_cluster import ReleasedCluster, create_predictions, select_formats
 from tests.upgrade.test_site_directories import publish_round, run_release
 
@@ -15,6 +15,7 @@ from tests.upgrade.test_site_directories import publish_round, run_release
 @select_formats(4)
 @pytest.mark.parametrize("is_rotated_before_upgrade", [False, True])
 def test_retry_counts_once_across_rotations(tmp_path, release, is_rotated_before_upgrade):
+    """It recognizes a retry by its body, so nothing may change the salt that it reads."""
     with (
         ReleasedCluster(tmp_path, release, node_count=1) as cluster,
         closing(Interceptor(cluster)) as interceptor,
@@ -39,3 +40,16 @@ def test_retry_counts_once_across_rotations(tmp_path, release, is_rotated_before
         shell = SiteShell(tmp_path, interceptor.route(site))
         assert run_release(shell, release, "upload", "scores.npy") == 0
         assert cluster.operator.get_round(2).upload_count == 0
+
+
+@select_formats(4)
+def test_upload_after_a_restore_is_refused_with_the_upgrade_step(tmp_path, release):
+    with start_ordered_network(tmp_path) as ordered:
+        shell = SiteShell(tmp_path, site := ordered.add_site())
+        proxy_set = ordered.call_client(site, 0, "get_proxy_set")
+        np.save(tmp_path / "scores.npy", ordered.create_scores(proxy_set, 0))
+        ordered.restore_backup(ordered.create_backup())
+        upload = ("upload", "scores.npy")
+        result = wait_for_process(shell.start(release.python, "-m", "petrel", *upload))
+        assert result.returncode == 1 and "Upgrade the Petrel SDK" in result.stderr
+        assert shell.run_petrel(*upload, "--proxy-set-id", proxy_set.id).returncode == 0

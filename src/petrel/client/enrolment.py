@@ -43,8 +43,6 @@ class EnrolmentReader:
     def __init__(self, transport: Transport, state: StateDirectory, token: str) -> None:
         self.status: SiteStatus | None = None
         """The cluster's answer to the last refresh, if there was one."""
-        self.listed_part_ids: set[str] = set()
-        """The parts whose image IDs the caller has requested since its last upload."""
         self._transport = transport
         self._state = state
         self._path = state.get_token_path(token)
@@ -108,6 +106,10 @@ class EnrolmentReader:
             for set_id in enrolment.list_known_set_ids()
             if set_id in likely_ids or self._state.get_proxy_set_path(set_id).exists()
         ]
+
+    def has_returned_image_ids(self, proxy_set_id: str) -> bool:
+        """Whether the caller has read the set's `image_ids`."""
+        return proxy_set_id in self._image_id_lists
 
     def load_set(self, proxy_set_id: str) -> ProxySet:
         """Return any set of the cluster; one that is cached needs no connection."""

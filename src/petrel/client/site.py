@@ -57,6 +57,7 @@ class Client:
 
     `proxy_set_id` names the set whose order the caller's arrays have; each call can override it.
     Arrays need it, in both directions, once the cluster has had several sets, a restore or a fork.
+    An array of a partial round's images always needs the ID of that part.
     """
 
     def __init__(
@@ -72,7 +73,9 @@ class Client:
         public_keys = credentials.signing_public_keys
         if not public_keys or not all(map(PUBLIC_KEY.fullmatch, public_keys)):
             raise CredentialsError("signing_public_keys must list keys of 64 hexadecimal digits")
-        self.proxy_set_id = proxy_set_id or os.environ.get(PROXY_SET_VARIABLE) or None
+        self._proxy_set_id = proxy_set_id or os.environ.get(PROXY_SET_VARIABLE) or None
+        self._selected_shapes: dict[str, tuple[int, int]] = {}
+        """By ID, the sets that the cluster has selected for a call since `proxy_set_id` was set."""
         self.task = select_task(task)
         self.state = StateDirectory(state_directory, self.task)
         self.transport = Transport(
@@ -110,6 +113,16 @@ class Client:
             task=task,
         )
 
+    @property
+    def proxy_set_id(self) -> str | None:
+        """The default of every call's `proxy_set_id`."""
+        return self._proxy_set_id
+
+    @proxy_set_id.setter
+    def proxy_set_id(self, proxy_set_id: str | None) -> None:
+        self._proxy_set_id = proxy_set_id
+        self._selected_shapes.clear()
+
     def __enter__(self) -> Self:
         return self
 
@@ -136,21 +149,25 @@ class Client:
 
     def get_newest_proxy_set(self) -> ProxySet:
         """Return the set of the next round."""
-        return self._enrolments.load_set(self.get_enrolment().newest_set_id)
+        return self._load_selected_set(self.get_enrolment().newest_set_id)
 
     def get_round_proxy_set(self) -> ProxySet:
         """Return the images that the open round scores: its set, or in a partial round a part.
 
-        The result's `id` names the order of an array, like that of any set.
+        Upload an array of their scores with the result's `id` as `proxy_set_id`.
         """
         enrolment = self.get_enrolment()
-        if part_id := self.get_current_round().part:
-            self._enrolments.listed_part_ids.add(part_id)
-        return self._enrolments.load_set(part_id or enrolment.round_set_id)
+        return self._load_selected_set(self.get_current_round().part or enrolment.round_set_id)
 
     def get_round_image_ids(self) -> list[str]:
-        """Return the `image_ids` of `get_round_proxy_set`. The next upload may be their array."""
+        """Return the images of `get_round_proxy_set`, for a table. An array needs that set's ID."""
         return self.get_round_proxy_set().image_ids
+
+    def _load_selected_set(self, proxy_set_id: str) -> ProxySet:
+        """Return a set that the caller has not named, and that may differ from its default."""
+        proxy_set = self._enrolments.load_set(proxy_set_id)
+        self._selected_shapes[proxy_set_id] = proxy_set.shape
+        return proxy_set
 
     def get_enrolment(self) -> Enrolment:
         """Describe the cluster's proxy sets, those that it has lost, and the site's last one."""
@@ -249,8 +266,13 @@ class Client:
     def _create_source(
         self, predictions: Any, options: ReadOptions, proxy_set_id: str | None
     ) -> PredictionSource:
+        listed_shapes = {
+            set_id: shape
+            for set_id, shape in self._selected_shapes.items()
+            if not proxy_set_id and self._enrolments.has_returned_image_ids(set_id)
+        }
         set_id = proxy_set_id or self.proxy_set_id
-        return PredictionSource(predictions, options, set_id, self._enrolments)
+        return PredictionSource(predictions, options, set_id, self._enrolments, listed_shapes)
 
     def get_latest_manifest(self) -> Manifest | None:
         """Like `get_latest_teacher`, but return only the manifest, with its retractions."""

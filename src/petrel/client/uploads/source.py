@@ -1,17 +1,28 @@
 """Reading one call's predictions on the proxy set that the caller names, or that their IDs fit."""
 
 import os
+from collections.abc import Mapping
 from typing import Any
 
 from petrel.client.array_order import NAMING_REMEDY, Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import PredictionError
 from petrel.client.predictions import Predictions, ReadOptions, load_predictions
+from petrel.client.proxy_set import ProxySet
 from petrel.protocol.parts import Part, parse_part_id
+
+PART_AMBIGUITY = (
+    "an array has no image IDs, and may have those of another round's part. Name the part that "
+    f"was scored: {NAMING_REMEDY}. `petrel proxy-set export --round` and "
+    "Client.get_round_proxy_set() give the open round's images and their ID"
+)
 
 
 class PredictionSource:
-    """It reads `content` at most once per set. Its methods raise PredictionError."""
+    """It reads `content` at most once per set. Its methods raise PredictionError.
+
+    `listed_shapes` has, by ID, the sets whose order an array may have instead of `proxy_set_id`'s.
+    """
 
     def __init__(
         self,
@@ -19,11 +30,13 @@ class PredictionSource:
         options: ReadOptions,
         proxy_set_id: str | None,
         enrolments: EnrolmentReader,
+        listed_shapes: Mapping[str, tuple[int, int]],
     ) -> None:
         self._content = content
         self._options = options
         self._set_id = content.proxy_set.id if isinstance(content, Predictions) else proxy_set_id
         self._enrolments = enrolments
+        self._listed_shapes = {} if isinstance(content, Predictions) else listed_shapes
         self._loaded: dict[str, Predictions] = {}
 
     def read_on_set(self, proxy_set_id: str) -> Predictions:
@@ -49,11 +62,10 @@ class PredictionSource:
             if part_id and part_id != named_id:
                 self._refuse_earlier_part(part_id)
             raise
-        if predictions.is_positional and predictions.proxy_set.id != named_id:
-            if predictions.proxy_set.id == part_id:
-                self._require_listed_part(part_id)
-            elif ambiguity := enrolment.describe_ambiguity():
-                raise PredictionError(ambiguity)
+        if predictions.is_positional and (
+            ambiguity := self._describe_ambiguity(predictions.proxy_set, enrolment)
+        ):
+            raise PredictionError(ambiguity)
         if predictions is not self._content:  # The agent has checked its own, after `predict`.
             predictions.require_unchanged_image_ids()
         return predictions
@@ -77,15 +89,18 @@ class PredictionSource:
             "`petrel proxy-set export --round`"
         )
 
-    def _require_listed_part(self, part_id: str | None) -> None:
-        """The parts have one shape, so an array may have the images of an earlier round."""
-        if self._enrolments.listed_part_ids != {part_id}:
-            self._enrolments.listed_part_ids.clear()
-            raise PredictionError(
-                "an array has no image IDs, and may have those of another round's part. Name the "
-                f"part that was scored: {NAMING_REMEDY}. `petrel proxy-set export --round` and "
-                "Client.get_round_proxy_set() give the open round's images and their ID"
-            )
+    def _describe_ambiguity(self, proxy_set: ProxySet, enrolment: Enrolment) -> str | None:
+        """Return why an array with the shape of `proxy_set` may have another order."""
+        if proxy_set.id != self._set_id:
+            return PART_AMBIGUITY if proxy_set.whole_set else enrolment.describe_ambiguity()
+        for set_id, shape in self._listed_shapes.items():
+            if shape == proxy_set.shape and set_id != proxy_set.id:
+                return (
+                    f"an array has no image IDs. The client's default proxy_set_id is "
+                    f"{proxy_set.id}, but the program has read the image IDs of {set_id}, which "
+                    "has the same shape. Pass the scored set's ID as proxy_set_id to this call"
+                )
+        return None
 
     def _read_on_fitting_set(self, set_ids: list[str]) -> Predictions:
         """Use the first set of which a table lacks the fewest rows. Its cells fit each alike."""

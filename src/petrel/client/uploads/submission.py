@@ -90,7 +90,7 @@ class Submitter:
         while True:
             remaining_seconds = max(0, deadline - time.monotonic())
             try:
-                receipt = self._submit_predictions(
+                return self._submit_predictions(
                     source,
                     round_number,
                     remaining_seconds,
@@ -101,9 +101,6 @@ class Submitter:
             except NotSavedError as error:
                 if round_number is not None or not self._has_part_changed(error):
                     raise
-            else:
-                self._enrolments.listed_part_ids.clear()
-                return receipt
 
     def _has_part_changed(self, error: NotSavedError) -> bool:
         cause, part_id = error.__cause__, self._enrolments.round_part_id

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
 from petrel.metadata.rounds.attempts import UploadRequest
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.protocol import messages
@@ -244,12 +245,29 @@ class UploadHandlers:
             caller.name, caller.token_sha256, round_number, key, key_digests, number
         )
         user_agent = request.headers.get("User-Agent", "")
-        is_first_sdk = media_type == CODES_MEDIA_TYPE and user_agent.startswith("python-urllib3/")
         queue_seconds = await self.queue.admit_upload(caller.name, may_defer)
         queue_seconds += exchange.head.queue_seconds
+        upgrade_cause = None if scored_set_id else self._find_upgrade_cause(user_agent, body)
         return await self.gateway.start_upload(
-            upload, body, exchange.writer, queue_seconds, previous_id, is_first_sdk
+            upload, body, exchange.writer, queue_seconds, previous_id, upgrade_cause
         )
+
+    def _find_upgrade_cause(self, user_agent: str, body: BodyDescription) -> str | None:
+        """Return why an SDK that names no scored set may have read an array in another order."""
+        if body.media_type == CODES_MEDIA_TYPE and user_agent.startswith("python-urllib3/"):
+            proxy_set = self.proxy_sets.find_whole_set(body.proxy_set_id or "")
+            if proxy_set and proxy_set.number > 0:
+                return (
+                    "the Content-Type and the default User-Agent are those of SDK 0.1.0, which "
+                    "names the newest proxy set for an array in any order"
+                )
+        is_sdk = body.is_resumable and user_agent == "petrel"
+        if is_sdk and self.store.snapshot.count_records(records.LOST_HISTORIES):
+            return (
+                "the request is from an SDK before 0.5.0, which may read an array in the order of "
+                "another proxy set after a restore or a fork"
+            )
+        return None
 
     async def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:
         find_gateway = self.resume_router.find_gateway

@@ -198,12 +198,12 @@ class Gateway:
         writer: AttemptWriter,
         queue_seconds: float = 0,
         previous_id: str | None = None,
-        is_first_sdk: bool = False,
+        upgrade_cause: str | None = None,
     ) -> UploadOutcome:
         """Register an attempt for `writer`, unless the key has a receipt. Raises ApiError.
 
         A resumable upload then gets that receipt at once. The attempt may reuse the stripes of the
-        attempt `previous_id`, if that declared the same body.
+        attempt `previous_id`, if that declared the same body. `upgrade_cause` refuses a new upload.
         """
         self._saver.check_keys()
         max_body_size = get_max_body_size(*self._find_proxy_set(body).shape)
@@ -224,11 +224,8 @@ class Gateway:
         try:
             state = await self._register_attempt(attempt, previous_id)
             if isinstance(state, Storing):
-                if is_first_sdk and self._find_proxy_set(body).number > 0:
-                    raise create_upgrade_error(
-                        "the Content-Type and the default User-Agent are those of SDK 0.1.0, which "
-                        "names the newest proxy set for an array in any order"
-                    )
+                if upgrade_cause:
+                    raise create_upgrade_error(upgrade_cause)
                 self._budget.check_attempt(request.site_name, min_length, attempt.id)
             elif body.is_resumable:
                 receipt = await self._saver.read_original_receipt(request, state, None)
