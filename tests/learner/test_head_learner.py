@@ -118,3 +118,20 @@ def test_part_gets_the_scores_of_its_rows_without_new_features(site):
     data = learner._data
     np.testing.assert_allclose(learner.predict(part), expected, atol=1e-3)
     assert learner._data is data
+
+
+def test_damaged_cached_backbone_is_converted_again_before_an_export(site, tmp_path):
+    learner = site.create_learner()
+
+    def export_model(name):
+        (tmp_path / name).mkdir()
+        learner.save(tmp_path / name)
+        return (tmp_path / name / "model.onnx").read_bytes()
+
+    expected, path = export_model("intact"), learner.cache.model.path
+    path.write_bytes(path.read_bytes() + bytes(8))
+    assert export_model("damaged") == expected
+    path.unlink()
+    write_backbone(tmp_path / "backbone.onnx", kernel_size=8)
+    with pytest.raises(ModelError, match="its files have changed"):
+        export_model("replaced")

@@ -5,6 +5,7 @@ import logging
 import subprocess
 import sys
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import onnx
@@ -15,7 +16,10 @@ from petrel.learner import ModelError
 from petrel.learner.graphs import standardize_model
 from petrel.learner.inference import MODEL_FILE_NAME, ImageModel
 from petrel.learner.pixels import DECODING_VERSION
-from petrel.learner.sources import Activation, ModelSource, read_onnx_model
+from petrel.learner.sources import Activation, ModelSource, find_model, read_onnx_model
+
+CHECKSUM_FILE_NAME = "model.sha256"
+COPY_BLOCK_BYTES = 2**20
 
 logger = logging.getLogger(__name__)
 
@@ -34,18 +38,44 @@ def load_model(
     The model's file is in a subdirectory of `cache_directory` that is named by its digest.
     """
     directory = cache_directory / compute_model_digest(source, activation)
-    path, checksum_path = directory / MODEL_FILE_NAME, directory / "model.sha256"
+    path, checksum_path = directory / MODEL_FILE_NAME, directory / CHECKSUM_FILE_NAME
     try:
         create_directory(directory)
         with lock_file(directory / "conversion.lock"):
             if not _is_intact(path, checksum_path):
                 logger.info("Converting the model %s into %s.", source.name, directory)
                 content = _convert_model(source, activation, directory / "export")
+                if find_model(source.name) != source:
+                    raise ModelError("its files have changed; restore them, or restart the agent")
                 path.write_bytes(content)
                 checksum_path.write_bytes(hashlib.sha256(content).digest())
         return ImageModel(path)
     except (ModelError, OSError) as error:
         raise ModelError(f"cannot use the model {source.name}: {error}") from error
+
+
+def copy_backbone(source: ModelSource, cache_directory: Path, output: BinaryIO) -> None:
+    """Append the converted file, and first convert it again if it is damaged. Raises ModelError."""
+    directory, offset = cache_directory / compute_model_digest(source), output.tell()
+    if _copy_verified(directory, output):
+        return
+    logger.warning("%s is damaged or missing.", directory / MODEL_FILE_NAME)
+    load_model(source, cache_directory)
+    output.truncate(output.seek(offset))
+    if not _copy_verified(directory, output):
+        raise ModelError(f"{directory / MODEL_FILE_NAME} is damaged again after its conversion")
+
+
+def _copy_verified(directory: Path, output: BinaryIO) -> bool:
+    digest = hashlib.sha256()
+    try:
+        with (directory / MODEL_FILE_NAME).open("rb") as file:
+            while block := file.read(COPY_BLOCK_BYTES):
+                digest.update(block)
+                output.write(block)
+        return digest.digest() == (directory / CHECKSUM_FILE_NAME).read_bytes()
+    except FileNotFoundError:
+        return False
 
 
 def _is_intact(path: Path, checksum_path: Path) -> bool:

@@ -17,7 +17,7 @@ from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
 from petrel.learner.class_heads import compute_distributions, create_trainer, encode_head_codes
-from petrel.learner.conversion import compute_model_digest, load_model
+from petrel.learner.conversion import load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
 from petrel.learner.outputs import load_all_outputs
@@ -62,6 +62,7 @@ class HeadLearner:
         """`read_labels` receives the findings, and `has_classes` by name. Raises ModelError."""
         self.cache = OutputCache(load_model(source, cache_directory))
         self._source = source
+        self._cache_directory = cache_directory
         self._proxy_images = proxy_images
         self._read_labels = read_labels
         self._get_proxy_set = get_proxy_set
@@ -96,11 +97,10 @@ class HeadLearner:
         return Evaluation(aurocs[0], aurocs[1:])
 
     def save(self, directory: Path) -> None:
-        digest = compute_model_digest(self._source)
-        save_heads(self._get_heads(), directory, self.cache.model.path, digest)
+        save_heads(self._get_heads(), directory, self._source, self._cache_directory)
 
     def load(self, directory: Path) -> None:
-        self._heads = load_heads(directory, compute_model_digest(self._source))
+        self._heads = load_heads(directory, self._source)
 
     def describe_model(self) -> dict[str, Any]:
         return {

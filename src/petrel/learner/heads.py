@@ -1,6 +1,5 @@
 """The built-in learner's checkpoint: its heads, and their export with the backbone."""
 
-import shutil
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -8,9 +7,11 @@ from pathlib import Path
 import numpy as np
 
 from petrel.learner import ModelError
+from petrel.learner.conversion import compute_model_digest, copy_backbone
 from petrel.learner.graphs import serialize_head
 from petrel.learner.inference import MODEL_FILE_NAME
 from petrel.learner.recipe import Matrix
+from petrel.learner.sources import ModelSource
 from petrel.protocol.label_types import MULTILABEL, LabelType
 
 HEADS_FILE_NAME = "heads.npz"
@@ -35,18 +36,19 @@ class Heads:
         return Heads(list(findings), teacher_head, deployed_head, self.label_type)
 
 
-def save_heads(heads: Heads, directory: Path, backbone_path: Path, backbone_digest: str) -> None:
+def save_heads(heads: Heads, directory: Path, source: ModelSource, cache_directory: Path) -> None:
+    backbone_digest = compute_model_digest(source)
     np.savez(directory / HEADS_FILE_NAME, backbone_digest=backbone_digest, **vars(heads))
     prefix, suffix = serialize_head(heads.deployed_head, heads.findings, heads.label_type)
-    with backbone_path.open("rb") as backbone, (directory / MODEL_FILE_NAME).open("wb") as file:
+    with (directory / MODEL_FILE_NAME).open("wb") as file:
         file.write(prefix)
-        shutil.copyfileobj(backbone, file)
+        copy_backbone(source, cache_directory, file)
         file.write(suffix)
 
 
-def load_heads(directory: Path, backbone_digest: str) -> Heads:
+def load_heads(directory: Path, source: ModelSource) -> Heads:
     with np.load(directory / HEADS_FILE_NAME) as arrays:
-        if arrays["backbone_digest"] != backbone_digest:
+        if arrays["backbone_digest"] != compute_model_digest(source):
             raise ModelError(
                 f"{directory} was trained with another backbone or preprocessing; pass its "
                 "--model, or start again with another --agent-directory"

@@ -11,9 +11,9 @@
 Invariant: replacing `state.json` commits a change. A checkpoint is synced before the state names
 it, and all else is derived from the state, so a kill at any point loses only unfinished work.
 Only a rollback deletes checkpoints first, because a full disk may prevent its commit.
+The state has the digests of each checkpoint's files, and only files that match them are used.
 """
 
-import filecmp
 import os
 import stat
 import sys
@@ -24,16 +24,17 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from petrel.client.agent.lineage import Lineage
+from petrel.client.agent.lineage import Checkpoint, Lineage
 from petrel.client.agent.provenance import (
     FILE_NAMES,
     NUMBER_FILE_NAME,
     Provenance,
     TeacherRecord,
     compute_file_digests,
+    find_damaged_file,
     find_provenance_path,
-    list_model_files,
 )
 from petrel.client.agent.teacher_records import TeacherRecords
 from petrel.client.agent.trees import delete_tree, make_writable, sync_tree
@@ -48,6 +49,11 @@ FORMAT_VERSION = 1
 LOCK_TIMEOUT_SECONDS = 10
 """A killed agent holds its lock until the kernel has freed its memory."""
 GROUP_READABLE_MODE = 0o750
+
+
+class DamagedCheckpointError(StateError):
+    def __init__(self, path: Path) -> None:
+        super().__init__(f"{path} is unreadable, or has another SHA-256 than when it was saved")
 
 
 class AgentState(Struct, frozen=True):
@@ -123,7 +129,35 @@ class AgentDirectory:
                 "that describes it, so the agent will not replace it. Choose another directory "
                 "with --agent-directory or, if this one was an agent's, restore its state.json"
             )
-        return state
+        checkpoints = [self._add_missing_digests(each) for each in state.lineage.checkpoints]
+        return replace(state, lineage=replace(state.lineage, checkpoints=checkpoints))
+
+    def _add_missing_digests(self, checkpoint: Checkpoint) -> Checkpoint:
+        """Before 0.6.0, only `provenance.json` had digests, and before 0.5.0 nothing had."""
+        if checkpoint.file_digests:
+            return checkpoint
+        path, copy_digests = self.get_checkpoint_path(checkpoint.number), {}
+        try:
+            digests = compute_file_digests(path)
+            if self._read_best_number() == checkpoint.number:
+                copy_digests = compute_file_digests(self.best_path)
+        except OSError as error:
+            raise StateError(f"cannot read the checkpoint {path}: {error}") from error
+        if copy_digests and (recorded_digests := self._read_provenance_digests()):
+            names = recorded_digests.keys() & {*digests, *copy_digests}
+            digests |= {name: recorded_digests[name] for name in sorted(names)}
+        elif any(copy_digests.get(name, digest) != digest for name, digest in digests.items()):
+            raise StateError(
+                f"{self.best_path} differs from {path}, and no digest shows which is intact; "
+                "delete the damaged one"
+            )
+        return replace(checkpoint, file_digests=digests or copy_digests)
+
+    def _read_provenance_digests(self) -> dict[str, str]:
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            if path := find_provenance_path(self.best_path):
+                return msgspec.json.decode(path.read_bytes(), type=Provenance).files
+        return {}
 
     def _list_unknown_paths(self) -> list[Path]:
         """Return what an agent cannot have written before the commit of its first checkpoint."""
@@ -171,8 +205,11 @@ class AgentDirectory:
             number += 1
         return number
 
-    def write_checkpoint(self, number: int, save: Callable[[Path], None]) -> None:
-        """Replace what an interrupted attempt left under this result of `find_unused_number`."""
+    def write_checkpoint(self, number: int, save: Callable[[Path], None]) -> dict[str, str]:
+        """Replace what an interrupted attempt left under this result of `find_unused_number`.
+
+        Return the digests of the files.
+        """
         path = self.get_checkpoint_path(number)
         create_directory(self._markers_path)
         (self._markers_path / str(number)).touch()
@@ -182,6 +219,7 @@ class AgentDirectory:
             path.mkdir()
             save(path)
             sync_tree(path)
+            return compute_file_digests(path)
         except BaseException:
             self._delete_checkpoint(number)
             raise
@@ -203,15 +241,20 @@ class AgentDirectory:
             self._delete_atomically(self.get_checkpoint_path(number))
             copy_path.rename(self.get_checkpoint_path(number))
 
-    def has_different_copy(self, number: int) -> bool:
-        """Whether `best` was copied from the checkpoint, and one of its files now differs."""
-        path = self.get_checkpoint_path(number)
-        return self._read_best_number() == number and not _contains_files(path, self.best_path)
+    def find_intact_copy(self, checkpoint: Checkpoint) -> Path:
+        """Return the checkpoint's path, or else its copy `best`. Raises DamagedCheckpointError."""
+        path = self.get_checkpoint_path(checkpoint.number)
+        if (name := find_damaged_file(path, checkpoint.file_digests)) is None:
+            return path
+        if self._read_best_number() == checkpoint.number and not self.is_best_damaged(checkpoint):
+            return self.best_path
+        raise DamagedCheckpointError(path / name)
 
-    def has_incomplete_copy(self, number: int) -> bool:
-        """Whether `best` was copied from the checkpoint, and lacks an equal copy of some file."""
-        path = self.get_checkpoint_path(number)
-        return self._read_best_number() == number and not _contains_files(self.best_path, path)
+    def is_best_damaged(self, checkpoint: Checkpoint) -> bool:
+        """Whether `best` was copied from the checkpoint, and no longer has its files."""
+        return self._read_best_number() == checkpoint.number and bool(
+            find_damaged_file(self.best_path, checkpoint.file_digests)
+        )
 
     def delete_descendants(self, lineage: Lineage, last_number: int) -> None:
         """Delete the checkpoints after `last_number`, also in `best`. It needs no disk space."""
@@ -269,10 +312,12 @@ class AgentDirectory:
         self.replace_best(lineage)
 
     def replace_best(self, lineage: Lineage) -> None:
-        """`best` is whole or, between two renames, absent."""
+        """`best` is whole or, between two renames, absent. Raises DamagedCheckpointError."""
         number = lineage.best.number
         delete_tree(self._deleted_path)
-        with self._copy_tree(self.get_checkpoint_path(number)) as copy_path:
+        with self._copy_tree(path := self.get_checkpoint_path(number)) as copy_path:
+            if name := find_damaged_file(copy_path, lineage.best.file_digests):
+                raise DamagedCheckpointError(path / name)
             (copy_path / NUMBER_FILE_NAME).write_text(f"{number} {number}")
             self._write_provenance(copy_path, lineage)
             sync_tree(copy_path)
@@ -295,7 +340,7 @@ class AgentDirectory:
             checkpoint=best.number,
             score=best.score,
             model=best.model_description,
-            files=compute_file_digests(directory),
+            files=compute_file_digests(directory) | best.file_digests,
             origin=records.read_origin(),
             teachers=[records.find_teacher(each) or TeacherRecord(each) for each in versions],
         )
@@ -367,13 +412,6 @@ class AgentDirectory:
     def _write_json(self, name: str | Path, document: object, should_sync: bool = True) -> None:
         with replace_atomically(self.path / name, should_sync=should_sync) as file:
             file.write(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
-
-
-def _contains_files(directory: Path, source: Path) -> bool:
-    """Whether `directory` has an equal copy of each of the model's files in `source`."""
-    names = list_model_files(source)
-    filecmp.clear_cache()
-    return filecmp.cmpfiles(source, directory, names, shallow=False)[0] == names
 
 
 @contextmanager

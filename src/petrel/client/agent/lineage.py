@@ -34,6 +34,8 @@ class Checkpoint(Struct, frozen=True):
     """False after a lasting failure to load or evaluate it. `score` may then be outdated."""
     resampled_scores: list[float] = []
     model_description: dict[str, Any] | None = None
+    file_digests: dict[str, str] = {}
+    """The SHA-256 of each file, from when it was saved. Releases before 0.6.0 recorded none."""
 
     def is_significantly_worse(self, other: "Checkpoint") -> bool:
         """Without paired resamples, any lower score counts as significant."""
@@ -71,9 +73,12 @@ def add_checkpoint(
     score: float,
     max_count: int,
     resampled_scores: Sequence[float] = (),
-    model_description: dict[str, Any] | None = None,
+    **details: Any,
 ) -> Lineage:
-    """Append a checkpoint trained on `manifest`, or the initial one, and keep `max_count`."""
+    """Append a checkpoint trained on `manifest`, or the initial one, and keep `max_count`.
+
+    `details` are further fields of the checkpoint.
+    """
     versions = lineage.versions if manifest is None else [*lineage.versions, manifest.version]
     checkpoint = Checkpoint(
         lineage.next_number,
@@ -81,7 +86,7 @@ def add_checkpoint(
         score,
         manifest,
         resampled_scores=list(resampled_scores),
-        model_description=model_description,
+        **details,
     )
     lineage = replace(
         lineage,

@@ -224,7 +224,7 @@ class Agent:
             self._add_missing_teachers()
             self._store_state()
         self._refresh_images()
-        self._repair_best()  # It needs the scores from before the new evaluation.
+        self._repair_best()
         self._verify_best()
         lineage = self.state.lineage
         if self._mode is not AgentMode.PREDICT_ONLY:
@@ -261,10 +261,9 @@ class Agent:
         """It reads the whole model twice, so it runs once per round, and not at each step."""
         if not self._uses_checkpoints:
             return
-        best, self.repair_error = self.state.lineage.best, None
+        self.repair_error = None
         try:
-            if self._directory.has_incomplete_copy(best.number):
-                self._model.repair_copies(self.state.lineage)
+            self._model.repair_copies(self.state.lineage)
         except (OSError, StateError) as error:
             self.repair_error = f"cannot repair {self._directory.best_path}: {error}"
             logger.error("%s", self.repair_error)

@@ -5,20 +5,18 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from functools import partial
-from pathlib import Path
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from petrel.client.agent.directory import AgentDirectory
+from petrel.client.agent.directory import AgentDirectory, DamagedCheckpointError
 from petrel.client.agent.learner import Evaluation, Learner, LearnerError, translate_learner_errors
 from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
 from petrel.client.agent.provenance import Origin, TeacherRecord
 from petrel.client.agent.round_images import load_round_scores
-from petrel.client.errors import PredictionError, StateError
+from petrel.client.errors import PredictionError
 from petrel.client.predictions import Predictions
 from petrel.client.proxy_set import ProxySet, ReturnedIdLists
 from petrel.client.teachers.teacher import Teacher
@@ -51,7 +49,8 @@ class CheckpointedModel:
         """Save the initial model, or score every checkpoint on the current validation data.
 
         An unusable earlier checkpoint keeps its score, and is not the best. The gain needs the
-        initial checkpoint's score, so its failure is raised if another's score has changed.
+        initial checkpoint's score, so its failure is raised if another's score has changed,
+        unless it is damaged: no retry would repair it.
         """
         if not lineage.checkpoints:
             return self._save_checkpoint(lineage, None)
@@ -63,9 +62,9 @@ class CheckpointedModel:
                 evaluation = self._evaluate_checkpoint(checkpoint)
             except LearnerError as error:
                 self._failure_counts[checkpoint.number] += 1
-                is_lasting = self._failure_counts[checkpoint.number] > 1
-                is_initial = checkpoint == lineage.checkpoints[0]
-                if checkpoint == lineage.latest or not is_lasting or (is_initial and has_changed):
+                is_needed = checkpoint == lineage.checkpoints[0] and has_changed
+                should_retry = is_needed or self._failure_counts[checkpoint.number] == 1
+                if checkpoint == lineage.latest or (should_retry and not _is_damage(error)):
                     raise
                 errors.append(error)
                 checkpoints.insert(0, replace(checkpoint, is_usable=False))
@@ -84,56 +83,51 @@ class CheckpointedModel:
         return replace(lineage, checkpoints=checkpoints)
 
     def verify_best(self, lineage: Lineage) -> Lineage:
-        """Mark the best checkpoint as unusable if it does not load, although the initial one does.
+        """Mark the best checkpoint as unusable if it is damaged, or only the initial one loads.
 
         Otherwise `best` would offer the damage, and restore it after each deletion. Never raises.
         """
         initial = lineage.checkpoints[0]
-        while (best := lineage.best).is_usable and best.number not in (
-            initial.number,
-            self._verified_best_number,
-        ):
-            if self._find_load_error(best) is None:
+        while (best := lineage.best).is_usable and best.number != self._verified_best_number:
+            error: Exception | None = None
+            try:
+                self._directory.find_intact_copy(best)
+            except DamagedCheckpointError as damage:
+                error = damage
+            if error is None and best != initial and self._find_load_error(best):
+                if self._find_load_error(initial):
+                    break
+                error = self._find_load_error(best)
+            if error is None:
                 self._verified_best_number = best.number
-            elif self._find_load_error(initial):
                 break
-            elif error := self._find_load_error(best):
-                self.warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
-                logger.warning("%s", self.warnings[-1])
-                checkpoints = [
-                    replace(each, is_usable=False) if each == best else each
-                    for each in lineage.checkpoints
-                ]
-                lineage = replace(lineage, checkpoints=checkpoints)
+            self.warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
+            logger.warning("%s", self.warnings[-1])
+            checkpoints = [
+                replace(each, is_usable=False) if each == best else each
+                for each in lineage.checkpoints
+            ]
+            lineage = replace(lineage, checkpoints=checkpoints)
         return lineage
 
     def repair_copies(self, lineage: Lineage) -> None:
-        """Replace the best checkpoint or its differing copy in `best`, whichever is damaged.
+        """Replace the best checkpoint or its copy in `best`, whichever is damaged.
 
-        Damaged weights can still load, so their scores decide. Raises OSError or StateError.
+        Raises OSError or StateError. If both are, the next `verify_best` selects another.
         """
         checkpoint = lineage.best
         path = self._directory.get_checkpoint_path(checkpoint.number)
-        score, copy_score = map(self._score_directory, (path, self._directory.best_path))
-        is_recorded = partial(math.isclose, checkpoint.score, rel_tol=SCORE_TOLERANCE)
-        if not is_recorded(score) and (is_recorded(copy_score) or -math.inf < score < copy_score):
+        try:
+            intact_path = self._directory.find_intact_copy(checkpoint)
+        except DamagedCheckpointError:
+            self._verified_best_number = None
+            raise
+        if intact_path != path:
             logger.warning("%s is damaged; copying it from best/.", path)
             self._directory.restore_checkpoint(checkpoint.number)
-        elif math.isfinite(score) and score >= copy_score:
+        elif self._directory.is_best_damaged(checkpoint):
             logger.warning("best/ is damaged; copying it from %s.", path)
             self._directory.replace_best(lineage)
-        elif math.isfinite(score):
-            raise StateError(f"it differs from {path}, which scores lower; delete the damaged one")
-
-    def _score_directory(self, path: Path) -> float:
-        """Return minus infinity after two failures; a single one is no evidence of damage."""
-        self._loaded_number = None
-        for _ in range(2):
-            with suppress(LearnerError):
-                with self._translate_errors(f"load({path})"):
-                    self._learner.load(path)
-                return self._evaluate_learner().score
-        return -math.inf
 
     def _find_load_error(self, checkpoint: Checkpoint) -> LearnerError | None:
         try:
@@ -185,14 +179,11 @@ class CheckpointedModel:
         remedy = DAMAGED_CHECKPOINT_REMEDY if checkpoint.version_count else ""
         with self._translate_errors(f"load({path})", remedy):
             try:
-                self._learner.load(path)
+                self._learner.load(self._directory.find_intact_copy(checkpoint))
             except (Exception, SystemExit):
                 if checkpoint.number == self._verified_best_number:
                     self._verified_best_number = None
-                if not self._directory.has_different_copy(checkpoint.number):
-                    raise
-                logger.warning("%s is damaged; loading its copy in best/.", path)
-                self._learner.load(self._directory.best_path)
+                raise
 
     def _evaluate_checkpoint(self, checkpoint: Checkpoint) -> Evaluation:
         with self._use_checkpoint(checkpoint):
@@ -220,16 +211,21 @@ class CheckpointedModel:
 
     def _save_checkpoint(self, lineage: Lineage, manifest: Manifest | None) -> Lineage:
         evaluation, description = self._evaluate_learner(), self._describe_model()
-        score, resampled_scores = evaluation.score, evaluation.resampled_scores
         with self._translate_errors("save"):
-            lineage = replace(lineage, next_number=self._directory.find_unused_number(lineage))
-            lineage = add_checkpoint(
-                lineage, manifest, score, self._max_count, resampled_scores, description
-            )
-            self._directory.write_checkpoint(lineage.latest.number, self._learner.save)
-        return lineage
+            number = self._directory.find_unused_number(lineage)
+            file_digests = self._directory.write_checkpoint(number, self._learner.save)
+        return add_checkpoint(
+            replace(lineage, next_number=number),
+            *(manifest, evaluation.score, self._max_count, evaluation.resampled_scores),
+            model_description=description,
+            file_digests=file_digests,
+        )
 
     def _translate_errors(self, call: str, remedy: str = "") -> AbstractContextManager[None]:
         learner_class = type(self._learner)
         name = f"{learner_class.__module__}:{learner_class.__name__}"
         return translate_learner_errors(f"{name}.{call}", remedy)
+
+
+def _is_damage(error: LearnerError) -> bool:
+    return isinstance(error.__cause__, DamagedCheckpointError)

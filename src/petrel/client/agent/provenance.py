@@ -85,12 +85,27 @@ def list_model_files(directory: Path) -> list[str]:
 
 
 def compute_file_digests(directory: Path) -> dict[str, str]:
-    digests = {}
-    for name in list_model_files(directory):
-        with (directory / name).open("rb") as file:
-            encodable_name = name.encode(errors="backslashreplace").decode()
-            digests[encodable_name] = hashlib.file_digest(file, "sha256").hexdigest()
-    return digests
+    return {_encode_name(n): _hash_file(directory / n) for n in list_model_files(directory)}
+
+
+def find_damaged_file(directory: Path, expected_digests: dict[str, str]) -> str | None:
+    """Return a file that is missing, unreadable or changed. Added files are not read."""
+    names = {_encode_name(name): name for name in list_model_files(directory)}
+    for name, digest in expected_digests.items():
+        with suppress(OSError):
+            if name in names and _hash_file(directory / names[name]) == digest:
+                continue
+        return name
+    return None
+
+
+def _hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _encode_name(name: str) -> str:
+    return name.encode(errors="backslashreplace").decode()
 
 
 def verify_provenance(
