@@ -75,11 +75,12 @@ def test_finished_model_votes_by_name_and_never_guesses_a_scale_or_an_order(tmp_
         assert np.isnan(scores[1]).all()
         return scores[0]
 
-    np.testing.assert_allclose(predict_scores(), expit(logits), atol=1e-3)
+    np.testing.assert_allclose(predict_scores(FINDINGS), expit(logits), atol=1e-3)
     scores = predict_scores(["mass", "Other", "edema"], set_number=1)
     np.testing.assert_allclose(scores, expit([3, np.nan, -2]), atol=1e-3)
     for options, message in [
-        ({"activation": None}, "pass --activation sigmoid"),
+        ({"output_names": FINDINGS, "activation": None}, "pass --activation sigmoid"),
+        ({}, "outputs are unnamed"),
         ({"set_number": 1}, "outputs are unnamed"),
         ({"output_names": ["Edema"]}, "has 3 outputs, but 1 names"),
         ({"output_names": ["Edema", "edema", "Mass"]}, "none twice"),
@@ -87,6 +88,8 @@ def test_finished_model_votes_by_name_and_never_guesses_a_scale_or_an_order(tmp_
     ]:
         with pytest.raises(ModelError, match=message):
             predict_scores(**options)
+    (tmp_path / "config.json").write_text(json.dumps({"label_names": FINDINGS[::-1]}))
+    np.testing.assert_allclose(predict_scores(), expit(logits[::-1]), atol=1e-3)
 
 
 def normalize_for_imagenet(pixels):

@@ -45,7 +45,7 @@ def read_labels(request, tmp_path):
         ("Grade", ["NONE", " mild", "very_severe", "none", "", ""], {}),
         ("x", ["none", "Mild", "very severe", "none", "", ""], {"columns": {"x": "label"}}),
         ("class", ["0", "1.0", "2", "0.0", "", "nan"], {"classes": ["0", "1", "2"]}),
-        ("none,mild,very severe", ["1,0,0", ",yes,", "0,0,", "1,,0", ",,", "0,,"], {}),
+        ("none,mild,very severe", ["1,0,0", ",yes,", "0,0,1", "1,,0", "0,0,", "0,,"], {}),
     ],
 )
 def test_each_form_of_a_table_gives_the_same_classes(read_labels, header, rows, options):
@@ -62,11 +62,26 @@ def test_each_form_of_a_table_gives_the_same_classes(read_labels, header, rows, 
         ("label,grade", "Mild,Mild", "Mild,Mild", "each state a class"),
         ("none,mild,very severe", "1,0,0", "1,1,0", "(line 7|'f.png'): .* exactly one must"),
         ("none,mild,very severe", "1,0,0", "0,0,0", "exactly one must have the label 1"),
+        ("none,mild", "1,0", "0,0", "exactly one must have the label 1"),
     ],
 )
 def test_ambiguous_class_is_refused(read_labels, header, valid_row, row, message):
     with pytest.raises(TableError, match=message):
         read_labels(header, [*[valid_row] * 5, row])
+
+
+def test_one_column_suffices_for_two_classes(read_labels):
+    labels = read_labels("er+", ["1", "0", "", "1", "0", "0"], ["ER-", "ER+"])
+    np.testing.assert_array_equal(labels[:3], [[0, 1], [1, 0], [np.nan] * 2])
+
+
+@pytest.mark.parametrize(
+    "header, cell, suffix",
+    [("ER", "1", ""), ("prob_er", "1", ""), ("label", "ER", ""), ("ER tumour", "1", " tumour")],
+)
+def test_name_without_its_sign_is_no_class(read_labels, header, cell, suffix):
+    with pytest.raises(TableError, match=r"unmapped columns|unknown class"):
+        read_labels(header, [cell] * 6, [f"ER+{suffix}", f"ER-{suffix}"])
 
 
 def test_distributions_are_valid_with_rounding_and_abstentions():

@@ -26,7 +26,13 @@ class FinishedClassifier:
         activation: Activation | None = None,
     ) -> None:
         """`output_names` and `activation` override the model's configuration. Raises ModelError."""
-        model = load_model(source, cache_directory, activation or source.get_default_activation())
+        activation = activation or source.get_default_activation()
+        model = load_model(source, cache_directory, activation)
+        if activation == "softmax" and model.output_size == 1:
+            raise ModelError(
+                f"the model {source.name} has one output, whose softmax is always 1; pass "
+                "--activation sigmoid"
+            )
         self._cache = OutputCache(model)
         self._proxy_images = proxy_images
         self._output_names = list(output_names) or source.config.list_output_names()
@@ -48,11 +54,11 @@ class FinishedClassifier:
     def match_outputs(self, proxy_set: ProxySet) -> list[int]:
         """Return each finding's output index, or -1. Raises ModelError.
 
-        Unnamed outputs have the findings' order, which is certain only in the cluster's first set.
+        Only a single output needs no name, for the single finding of the cluster's first set.
         """
         findings, output_count = proxy_set.findings, self._cache.model.output_size
-        if not self._output_names and (proxy_set.number, len(findings)) == (0, output_count):
-            return list(range(output_count))
+        if not self._output_names and (proxy_set.number, len(findings), output_count) == (0, 1, 1):
+            return [0]
         indices = [find_value_name(name, findings) for name in self._output_names]
         if max(map(indices.count, range(len(findings)))) != 1:
             raise ModelError(

@@ -58,9 +58,9 @@ def read_label_table(
         if has_classes:
             uncertain_words = [*UNCERTAIN_WORDS, str(UNCERTAIN_LABEL), str(float(UNCERTAIN_LABEL))]
             selection = expand_class_column(selection, findings, uncertain_words)
-        labels, problem = _read_labels(selection, findings)
+        labels, has_column, problem = _read_labels(selection, findings)
         if has_classes:
-            labels = complete_class_labels(labels, selection.table.describe_row)
+            labels = complete_class_labels(labels, selection.table.describe_row, has_column)
         cells = selection.table.get_text(selection.id_column).to_pylist()
     # A table that was written on Windows has backslashes.
     paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]
@@ -96,7 +96,7 @@ def _pop_patient_ids(selection: Selection) -> list[str] | None:
 
 def _read_labels(
     selection: Selection, findings: Sequence[str]
-) -> tuple[NDArray[np.float32], str | None]:
+) -> tuple[NDArray[np.float32], NDArray[np.bool_], str | None]:
     table = selection.table
     finding_indices, other_columns = map_findings(selection, findings)
     missing = [name for i, name in enumerate(findings) if i not in finding_indices.values()]
@@ -107,7 +107,8 @@ def _read_labels(
     labels = np.full((table.row_count, len(findings)), np.nan, np.float32)
     for column_index, finding_index in finding_indices.items():
         labels[:, finding_index] = _parse_labels(table, column_index)
-    return labels, f"{problem}; no column has {format_names(missing)}" if label_columns else None
+    problem = f"{problem}; no column has {format_names(missing)}"
+    return labels, ~np.isin(findings, missing), problem if label_columns else None
 
 
 def _has_labels(table: SourceTable, column_index: int) -> bool:

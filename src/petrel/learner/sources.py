@@ -43,14 +43,17 @@ class Preprocessing(msgspec.Struct, frozen=True):
         return size.get("width") or side_length, size.get("height") or side_length
 
 
-class ModelConfig(msgspec.Struct, frozen=True):
+class ModelConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     """The fields of `config.json` that apply."""
 
     id2label: dict[int, str] = {}
     problem_type: str | None = None
+    label_names: list[str | int] | None = None
+    """A timm model has these instead of `id2label`."""
 
     def list_output_names(self) -> list[str]:
-        return [name for _, name in sorted(self.id2label.items())]
+        names = self.label_names or [name for _, name in sorted(self.id2label.items())]
+        return list(map(str, names))
 
 
 class ModelSource(msgspec.Struct, frozen=True):
@@ -69,7 +72,9 @@ class ModelSource(msgspec.Struct, frozen=True):
         if self.is_onnx:
             return "none"
         is_multilabel = self.config.problem_type == "multi_label_classification"
-        return "sigmoid" if is_multilabel or len(self.config.id2label) == 1 else "softmax"
+        return (
+            "sigmoid" if is_multilabel or len(self.config.list_output_names()) == 1 else "softmax"
+        )
 
 
 def find_model(name: str) -> ModelSource:

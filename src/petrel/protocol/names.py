@@ -7,6 +7,8 @@ from collections.abc import Iterable, Sequence
 from petrel.protocol.errors import InvalidInputError
 
 UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
+NEGATIVE_SIGN = re.compile(r"(?<=[^\s_-])(-(?![^\W_]|-)|\s+-\s*$)")
+"""A hyphen that ends a word without joining it to another, as in `ER-`."""
 FORMULA_START = re.compile(r';[\s"]*[=+@-]')
 
 
@@ -19,8 +21,9 @@ def has_formula(name: str) -> bool:
 
 
 def normalize_name(name: str) -> str:
-    """Ignore letter case, Unicode composition and the choice of word separator."""
-    return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
+    """Ignore letter case, Unicode composition and the choice of word separator, but not a sign."""
+    name = NEGATIVE_SIGN.sub("\N{MINUS SIGN}", unicodedata.normalize("NFKC", name).casefold())
+    return re.sub(r"[\s_-]+", "_", name).strip("_")
 
 
 def compose_name(name: str) -> str:

@@ -75,20 +75,27 @@ def _find_class(cell: str, classes: Sequence[str]) -> int | None:
 
 
 def complete_class_labels(
-    labels: NDArray[np.floating], describe_row: Callable[[int], str]
+    labels: NDArray[np.floating],
+    describe_row: Callable[[int], str],
+    has_column: NDArray[np.bool_] | None = None,
 ) -> NDArray[np.float32]:
     """Return `labels` [image, class] with one 1 and otherwise 0, or only NaN, in each row.
 
-    An image has the class that is marked 1, or the only one that is not marked 0. Raises
-    TableError if it has several or none.
+    An image has the class that is marked 1. If two classes have one column, 0 marks the other.
+    By default, a class `has_column` if it has any label. Raises TableError if a row has several
+    classes, or 0 in every column.
     """
-    is_positive, is_possible = labels == 1, labels != 0
-    is_possible = np.where(is_positive.any(axis=1, keepdims=True), is_positive, is_possible)
-    is_invalid = (is_positive.sum(axis=1) > 1) | ~is_possible.any(axis=1)
-    if is_invalid.any():
+    if has_column is None:
+        has_column = np.asarray(~np.isnan(labels).all(axis=0))
+    if has_column.tolist() in ([True, False], [False, True]):
+        labels = np.where(has_column, labels, 1 - labels[:, ::-1])
+    is_positive = labels == 1
+    has_class = is_positive.any(axis=1)
+    is_zero_row = has_column.any() & (labels[:, has_column] == 0).all(axis=1)
+    if (is_invalid := (is_positive.sum(axis=1) > 1) | (is_zero_row & ~has_class)).any():
         raise TableError(
             f"{describe_row(int(is_invalid.argmax()))}: the task's classes exclude each other, so "
-            "exactly one must have the label 1; leave the row empty if its class is unknown"
+            "exactly one must have the label 1; leave the row empty if its class is unknown, or "
+            "add the column of its class"
         )
-    is_known = is_possible.sum(axis=1, keepdims=True) == 1
-    return np.where(is_known, is_possible, np.nan).astype(np.float32)
+    return np.where(has_class[:, None], is_positive, np.nan).astype(np.float32)
