@@ -57,6 +57,19 @@ def test_invalid_table_is_refused_with_its_location(read_labels, text, message):
         read_labels(text)
 
 
+@pytest.mark.parametrize("name", ["Patient.ID", "MRN", "SubjectID", "patient_ids", "Patient No."])
+def test_customary_names_identify_the_patient(read_labels, name):
+    assert read_labels(f"path,{name},Edema\na.png,P1,1\n").patient_ids == ["P1"]
+    assert read_labels(f"path,{name},patient,Edema\na.png,P1,P2,1\n").patient_ids == ["P2"]
+
+
+def test_unused_column_is_reported_if_none_identifies_the_patient(read_labels):
+    text = "path,Fallnummer,Edema\na.png,17,1\n"
+    assert "'Fallnummer'" in read_labels(text).patient_column_problem
+    assert read_labels(text, ignored_columns=["Fallnummer"]).patient_column_problem is None
+    assert read_labels(text, columns={"Fallnummer": "patient_id"}).patient_ids == ["17"]
+
+
 def test_misspelt_finding_is_reported_until_it_is_mapped(read_labels):
     text = "path,Oedema,Mass\na.png,1,0\n"
     assert "unmapped columns 'Oedema'" in read_labels(text).unmapped_column_problem

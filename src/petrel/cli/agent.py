@@ -87,8 +87,9 @@ def agent(
             if images is None:
                 learner = create_learner(str(learner_name), mode)
             else:
-                is_new = directory.read_state().site is None
-                learner, mode = create_builtin_learner(model_options, mode, client, images, is_new)
+                learner, mode = create_builtin_learner(
+                    model_options, mode, client, images, directory
+                )
         except LearnerError as error:
             if error.__cause__:
                 logger.error("The learner cannot start.", exc_info=error.__cause__)

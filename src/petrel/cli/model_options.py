@@ -11,6 +11,7 @@ import click
 from petrel.cli.client_support import Command
 from petrel.cli.column_options import pass_column_options
 from petrel.cli.paths import LocalPath
+from petrel.client.agent.directory import AgentDirectory
 from petrel.client.agent.steps import AgentMode
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.images.directory import ProxyImages
@@ -111,11 +112,15 @@ def pass_model_options(command: Command) -> Command:
 
 
 def create_builtin_learner(
-    options: ModelOptions, mode: AgentMode, client: Client, images: ProxyImages, is_new: bool
+    options: ModelOptions,
+    mode: AgentMode,
+    client: Client,
+    images: ProxyImages,
+    directory: AgentDirectory,
 ) -> tuple[Any, AgentMode]:
     """If the cluster answers, check the inputs against the findings before the long embedding.
 
-    Only an agent that `is_new` refuses an unmapped column: an update of the findings can leave one.
+    Only a new agent refuses an unmapped column: an update of the findings can leave one.
     """
     with require_learner_extra():
         from petrel.learner.classifier import FinishedClassifier
@@ -126,6 +131,7 @@ def create_builtin_learner(
         from petrel.learner.validation import select_validation_rows
 
         source = find_model(str(options.model_name))
+    state = directory.read_state()
     cache_directory = options.cache_directory or client.state.root.parent / "models"
     if mode is AgentMode.PREDICT_ONLY and options.labels_path is None:
         classifier = FinishedClassifier(
@@ -140,11 +146,11 @@ def create_builtin_learner(
     with suppress(TransportError, ProblemError):
         proxy_set = client.get_proxy_set()
         table = read_labels(proxy_set.findings, has_classes=proxy_set.has_classes)
-        if table.unmapped_column_problem and is_new:
+        if table.unmapped_column_problem and state.site is None:
             raise TableError(f"{options.labels_path}: {table.unmapped_column_problem}")
         labels = table.labels[~select_validation_rows(table.patient_ids)]
         if mode is AgentMode.TRAIN and not has_enough_labels(labels, options.min_class_count).any():
             click.echo("No finding has enough labels, so the site only distills.", err=True)
             mode = AgentMode.DOWNLOAD_ONLY
     arguments = images, read_labels, client.get_proxy_set, options.min_class_count
-    return HeadLearner(source, cache_directory, *arguments), mode
+    return HeadLearner(source, cache_directory, *arguments, directory.split_path), mode

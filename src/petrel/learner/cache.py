@@ -32,7 +32,14 @@ DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 Entry = tuple[ImageFile, str | None, bytes, bytes]
 """(file, status, sha256, content)."""
 
+Keys = NDArray[np.uint64]
+"""Results of `compute_key`."""
+
 logger = logging.getLogger(__name__)
+
+
+def compute_key(sha256: bytes) -> int:
+    return int.from_bytes(sha256[:8])
 
 
 class OutputCache:
@@ -45,27 +52,32 @@ class OutputCache:
         self._path = model.path.with_name(DATABASE_NAME)
 
     def load_outputs(
-        self, files: Sequence[ImageFile], on_progress: Callable[[int], None] = lambda _: None
+        self,
+        files: Sequence[ImageFile],
+        on_progress: Callable[[int], None] = lambda _: None,
+        image_keys: Keys | None = None,
     ) -> tuple[NDArray[np.float16], dict[int, ImageError]]:
         """Return [file, value], and by row the errors of the files whose rows are zero instead.
 
-        Missing outputs are computed. `on_progress` receives the number of finished files. Raises
-        StateError if the database cannot be written.
+        Missing outputs are computed. `on_progress` receives the number of finished files, and
+        `image_keys` the key of each readable one. Raises StateError if the database cannot be
+        written.
         """
+        image_keys = np.zeros(len(files), np.uint64) if image_keys is None else image_keys
         try:
             try:
-                return self._load_outputs(files, on_progress)
+                return self._load_outputs(files, on_progress, image_keys)
             except sqlite3.DatabaseError as error:
                 if error.sqlite_errorcode & 0xFF not in DAMAGE_CODES:
                     raise
                 logger.warning("%s is damaged, and is computed again: %s", self._path, error)
                 self._path.unlink(missing_ok=True)
-                return self._load_outputs(files, on_progress)
+                return self._load_outputs(files, on_progress, image_keys)
         except (sqlite3.Error, OSError) as error:
             raise StateError(f"cannot use the embedding cache {self._path}: {error}") from error
 
     def _load_outputs(
-        self, files: Sequence[ImageFile], on_progress: Callable[[int], None]
+        self, files: Sequence[ImageFile], on_progress: Callable[[int], None], image_keys: Keys
     ) -> tuple[NDArray[np.float16], dict[int, ImageError]]:
         outputs = np.zeros((len(files), self.model.output_size), "<f2")
         errors: dict[int, ImageError] = {}
@@ -77,8 +89,9 @@ class OutputCache:
             with database:
                 database.execute("BEGIN")
                 for row, (file, status) in enumerate(zip(files, statuses, strict=True)):
-                    if content := _find_output(database, file, status):
-                        outputs[row] = np.frombuffer(content, "<f2")
+                    if found := _find_output(database, file, status):
+                        image_keys[row] = compute_key(found[0])
+                        outputs[row] = np.frombuffer(found[1], "<f2")
                     else:
                         missing_rows.append(row)
             entries: list[Entry] = []
@@ -88,6 +101,7 @@ class OutputCache:
                     if isinstance(result, ImageError):
                         errors[row] = result
                     else:
+                        image_keys[row] = compute_key(result.image_sha256)
                         outputs[row] = result.values
                         self.computed_count += 1
                         content = outputs[row].tobytes()
@@ -108,7 +122,10 @@ def read_status(file: ImageFile) -> str | None:
     return f"{status.st_ino} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
 
 
-def _find_output(database: sqlite3.Connection, file: ImageFile, status: str | None) -> bytes | None:
+def _find_output(
+    database: sqlite3.Connection, file: ImageFile, status: str | None
+) -> tuple[bytes, bytes] | None:
+    """Return the image's SHA-256 and its output."""
     query = "SELECT sha256, crc32, content FROM outputs WHERE sha256 = "
     if status is None:
         cursor = database.execute(query + "?", [file.sha256])
@@ -117,7 +134,7 @@ def _find_output(database: sqlite3.Connection, file: ImageFile, status: str | No
         cursor = database.execute(query, [os.fsencode(file.path), status])
     for sha256, crc32, content in cursor:
         if isinstance(content, bytes) and zlib.crc32(sha256 + content) == crc32:
-            return content
+            return sha256, content
     return None
 
 

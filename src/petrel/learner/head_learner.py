@@ -1,7 +1,8 @@
 """The `Learner` of `petrel agent --model`."""
 
+import hashlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
@@ -10,9 +11,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from petrel.client.agent.learner import Evaluation
+from petrel.client.agent.learner import DetailedEvaluation
 from petrel.client.images.directory import ProxyImages
-from petrel.client.images.files import ImageFile
+from petrel.client.images.files import ImageError, ImageFile
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
@@ -20,11 +21,12 @@ from petrel.learner.class_heads import compute_distributions, create_trainer, en
 from petrel.learner.conversion import load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
-from petrel.learner.outputs import load_all_outputs
+from petrel.learner.outputs import check_files, load_all_outputs
 from petrel.learner.proxy_features import ProxyFeatures
 from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teacher_head
 from petrel.learner.sources import ModelSource
-from petrel.learner.validation import compute_resampled_aurocs, select_validation_rows
+from petrel.learner.split import SplitRecord
+from petrel.learner.validation import VALIDATION_SHARE, compute_resampled_aurocs, has_both_classes
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
 
@@ -45,10 +47,13 @@ class TrainingData:
     trainer: HeadTrainer
     is_voted: Matrix
     validation: PrivateImages
+    validation_digest: str
+    unreadable_paths: list[str]
+    warnings: list[str]
 
 
 class HeadLearner:
-    """It reads the images on first use, and again whenever the proxy set or its images change."""
+    """It reads the images on first use, and again if the proxy set changes or an image arrives."""
 
     def __init__(
         self,
@@ -58,6 +63,7 @@ class HeadLearner:
         read_labels: Callable[..., LabelTable],
         get_proxy_set: Callable[[], ProxySet],
         min_class_count: int = 1,
+        split_path: Path | None = None,
     ) -> None:
         """`read_labels` receives the findings, and `has_classes` by name. Raises ModelError."""
         self.cache = OutputCache(load_model(source, cache_directory))
@@ -67,6 +73,7 @@ class HeadLearner:
         self._read_labels = read_labels
         self._get_proxy_set = get_proxy_set
         self._min_class_count = min_class_count
+        self._split = SplitRecord(split_path)
         self._data: TrainingData | None = None
         self._heads: Heads | None = None
 
@@ -84,7 +91,7 @@ class HeadLearner:
         head = fit_teacher_head(data.proxy.features, codes)
         self._heads = _fit_heads(data, np.where(np.isnan(head), self._get_teacher_head(data), head))
 
-    def evaluate(self) -> Evaluation:
+    def evaluate(self) -> DetailedEvaluation:
         data = self._get_data()
         head, images = (
             self._get_heads().select_findings(data.findings).deployed_head,
@@ -94,10 +101,12 @@ class HeadLearner:
         if data.proxy.label_type != MULTILABEL:
             scores = compute_distributions(scores + head[-1], data.proxy.label_type)
         aurocs = compute_resampled_aurocs(scores, images.labels, images.patient_ids).tolist()
-        return Evaluation(aurocs[0], aurocs[1:])
+        return DetailedEvaluation(aurocs[0], aurocs[1:], data.validation_digest, data.warnings)
 
     def save(self, directory: Path) -> None:
-        save_heads(self._get_heads(), directory, self._source, self._cache_directory)
+        heads = self._get_heads()
+        self._split.store_keys()
+        save_heads(heads, directory, self._source, self._cache_directory)
 
     def load(self, directory: Path) -> None:
         self._heads = load_heads(directory, self._source)
@@ -125,20 +134,31 @@ class HeadLearner:
         return self._data or self._update_data(self._get_proxy_set())
 
     def _update_data(self, proxy_set: ProxySet) -> TrainingData:
-        if self._data is None or not self._data.proxy.is_current(proxy_set):
+        if self._data is None or not self._is_current(self._data, proxy_set):
             self._data = None  # Only one copy of the features is in memory.
             self._data = self._load_data(proxy_set)
         return self._data
+
+    def _is_current(self, data: TrainingData, proxy_set: ProxySet) -> bool:
+        files, file_count = _list_files(data.unreadable_paths), len(data.unreadable_paths)
+        return (
+            data.proxy.is_current(proxy_set)
+            and not check_files(self.cache, files, file_count).is_readable.any()
+        )
 
     def _load_data(self, proxy_set: ProxySet) -> TrainingData:
         table = self._read_labels(proxy_set.findings, has_classes=proxy_set.has_classes)
         if table.unmapped_column_problem:
             logger.warning("In the labels, %s.", table.unmapped_column_problem)
-        is_validation = select_validation_rows(table.patient_ids)
+        outputs = check_files(self.cache, _list_files(table.paths), len(table.paths))
+        is_training, is_validation = self._split.split_rows(
+            table, outputs.image_keys, outputs.is_readable, has_checkpoints=self._heads is not None
+        )
+        outputs.log_errors("Ignoring the labels of")
         validation = self._load_private_images(table, is_validation, np.asarray)
         proxy = ProxyFeatures(proxy_set, self._proxy_images, self.cache)
         project_embeddings = proxy.projection.project_embeddings
-        training = self._load_private_images(table, ~is_validation, project_embeddings)
+        training = self._load_private_images(table, is_training, project_embeddings)
         trainer, is_voted = create_trainer(
             training.values,
             training.labels,
@@ -154,18 +174,62 @@ class HeadLearner:
                     "Abstaining on %s: a vote needs %d training labels, with %d of each class.",
                     *(format_names(findings), MIN_LABEL_COUNT, self._min_class_count),
                 )
-        return TrainingData(proxy_set.findings, proxy, trainer, is_voted, validation)
+        digest = hashlib.sha256(msgspec.json.encode([proxy_set.findings, validation.patient_ids]))
+        digest.update(validation.labels.tobytes() + outputs.image_keys[is_validation].tobytes())
+        warnings = _list_warnings(table, proxy_set.findings, training, validation)
+        for warning in warnings:
+            logger.warning("%s", warning)
+        return TrainingData(
+            *(proxy_set.findings, proxy, trainer, is_voted, validation),
+            validation_digest=digest.hexdigest(),
+            unreadable_paths=list(compress(table.paths, ~outputs.is_readable)),
+            warnings=warnings,
+        )
 
     def _load_private_images(
         self, table: LabelTable, is_selected: Matrix, convert_block: Callable[[Matrix], Matrix]
     ) -> PrivateImages:
         rows = np.flatnonzero(is_selected)
-        files = (ImageFile(table.paths[row], table.paths[row]) for row in rows)
+        files = _list_files(table.paths[row] for row in rows)
         outputs = load_all_outputs(self.cache, files, len(rows), convert_block)
-        outputs.log_errors("Ignoring the labels of")
-        rows = rows[outputs.is_readable]
+        if outputs.error_messages:
+            raise ImageError(f"a private image has just changed: {outputs.error_messages[0]}")
         patient_ids = [table.patient_ids[row] for row in rows]
-        return PrivateImages(outputs.values[outputs.is_readable], table.labels[rows], patient_ids)
+        return PrivateImages(outputs.values, table.labels[rows], patient_ids)
+
+
+def _list_files(paths: Iterable[str]) -> Iterator[ImageFile]:
+    return (ImageFile(path, path) for path in paths)
+
+
+def _list_warnings(
+    table: LabelTable, findings: list[str], training: PrivateImages, validation: PrivateImages
+) -> list[str]:
+    """Return the reasons why the score may not show which checkpoint is better."""
+    warnings = [table.patient_column_problem] if table.patient_column_problem else []
+    image_count = len(training.labels) + len(validation.labels)
+    if unreadable_count := len(table.paths) - image_count:
+        warnings.append(
+            f"{unreadable_count:,} of {len(table.paths):,} private images are unreadable."
+        )
+    is_validated = has_both_classes(validation.labels)
+    if table.paths and not is_validated.any():
+        warnings.append(
+            "No finding has a positive and a negative validation image, so each checkpoint scores "
+            "0.5, and best/ is the latest one without any validation. Add labelled patients."
+        )
+    elif names := list(compress(findings, ~is_validated & ~np.isnan(table.labels).all(axis=0))):
+        warnings.append(
+            f"The score omits {format_names(names)}, which lack a positive or a negative "
+            "validation image."
+        )
+    if len(validation.labels) + 1 < image_count * VALIDATION_SHARE / 4:
+        warnings.append(
+            f"Only {len(validation.labels):,} of {image_count:,} private images are held out for "
+            "validation. If the patient IDs have changed, checkpoints were trained on the other "
+            "patients; move the agent's directory aside to split them again."
+        )
+    return warnings
 
 
 def _fit_heads(data: TrainingData, teacher_head: Matrix) -> Heads:

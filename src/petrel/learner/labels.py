@@ -1,7 +1,8 @@
 """Reading a site's table of private images: `path,FINDING,...`, and optionally `patient_id`."""
 
 import os
-from collections.abc import Sequence
+import re
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +28,11 @@ from petrel.tables.source import LABEL_WORDS, SourceTable
 
 PATH_NAMES = ("path", *IMAGE_ID_NAMES)
 PATIENT_NAMES = ("patient_id", "patientid", "patient", "subject_id")
+OTHER_PATIENT_NAME = re.compile(
+    r"(patient|pat|pt|subject|participant)[._]*(ids?|number|num|no|nr)\.?|mrn"
+    r"|medical[._]*record[._]*number"
+)
+"""It applies if no column has one of PATIENT_NAMES. R saves `Patient ID` as `Patient.ID`."""
 UNCERTAIN_LABEL = -1
 """As in the tables of CheXpert and MIMIC-CXR."""
 UNCERTAIN_WORDS = dict.fromkeys(["uncertain", "unknown", "u", "?"], str(UNCERTAIN_LABEL))
@@ -42,6 +48,10 @@ class LabelTable:
     """[image, finding]: 1, 0, or NaN for an empty or uncertain cell, or a missing column."""
     unmapped_column_problem: str | None
     """Set if a finding has no column while a column of labels is no finding: it may be misspelt."""
+    patient_ids_of_0_5: list[str]
+    """Those by which release 0.5.0, which knew only PATIENT_NAMES, split the table."""
+    patient_column_problem: str | None = None
+    """Set if no column names the patient while another is unused."""
 
 
 def read_label_table(
@@ -49,16 +59,18 @@ def read_label_table(
 ) -> LabelTable:
     """A relative path in the table starts at the table's directory. Raises TableError."""
     if path is None:
-        return LabelTable([], [], np.zeros((0, len(findings)), np.float32), None)
+        return LabelTable([], [], np.zeros((0, len(findings)), np.float32), None, [])
     schema = TableSchema(PATH_NAMES, [*findings, *CLASS_COLUMN_NAMES] if has_classes else findings)
     with prefix_errors(path):
         table = read_table(path, schema, options, MAX_FILE_SIZE)
         selection = select_columns(table, schema, options, _refuse_missing_path_column)
-        patient_ids = _pop_patient_ids(selection)
+        known_ids = _pop_patient_ids(selection, PATIENT_NAMES.__contains__)
+        patient_ids = known_ids or _pop_patient_ids(selection, OTHER_PATIENT_NAME.fullmatch)
         if has_classes:
             uncertain_words = [*UNCERTAIN_WORDS, str(UNCERTAIN_LABEL), str(float(UNCERTAIN_LABEL))]
             selection = expand_class_column(selection, findings, uncertain_words)
         labels, has_column, problem = _read_labels(selection, findings)
+        patient_problem = None if patient_ids else _describe_unused_columns(selection, findings)
         if has_classes:
             labels = complete_class_labels(labels, selection.table.describe_row, has_column)
         cells = selection.table.get_text(selection.id_column).to_pylist()
@@ -69,15 +81,32 @@ def read_label_table(
             f"{path}: none of its images exists, such as {paths[0]!r}; a relative path starts at "
             "the table's directory"
         )
-    return LabelTable(paths, patient_ids or cells, labels, problem)
+    return LabelTable(
+        paths, patient_ids or cells, labels, problem, known_ids or cells, patient_problem
+    )
 
 
 def _refuse_missing_path_column(table: SourceTable, candidates: list[int]) -> int:
     raise TableError("no column is named 'path'; select the images' column with --id-column")
 
 
-def _pop_patient_ids(selection: Selection) -> list[str] | None:
-    columns = [i for i, name in selection.names.items() if normalize_name(name) in PATIENT_NAMES]
+def _describe_unused_columns(selection: Selection, findings: Sequence[str]) -> str | None:
+    columns = [
+        i for i in map_findings(selection, findings)[1] if not _has_labels(selection.table, i)
+    ]
+    if not columns:
+        return None
+    return (
+        "No column of the labels is named patient_id, so each image counts as a patient in the "
+        f"validation. If one of {selection.format_labels(columns)} identifies the patient, pass "
+        "--column NAME=patient_id; otherwise skip them with --ignore-column."
+    )
+
+
+def _pop_patient_ids(
+    selection: Selection, is_patient_name: Callable[[str], object]
+) -> list[str] | None:
+    columns = [i for i, name in selection.names.items() if is_patient_name(normalize_name(name))]
     if not columns:
         return None
     if len(columns) > 1:

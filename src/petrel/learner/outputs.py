@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.images.files import ImageError, ImageFile
-from petrel.learner.cache import OutputCache
+from petrel.learner.cache import Keys, OutputCache
 from petrel.learner.recipe import BLOCK_ROW_COUNT, Matrix, iterate_blocks
 
 LOG_INTERVAL_SECONDS = 30
@@ -27,6 +27,7 @@ class LoadedOutputs(NamedTuple):
     is_readable: NDArray[np.bool_]
     error_messages: list[str]
     """Those of the first MAX_LOGGED_ERROR_COUNT unreadable files."""
+    image_keys: Keys
 
     def require_readable_file(self, kind: str) -> None:
         if self.error_messages and not self.is_readable.any():
@@ -50,14 +51,21 @@ def load_all_outputs(
     outputs, is_readable = np.zeros((file_count, width), np.float16), np.ones(file_count, np.bool_)
     remaining_files, progress = iter(files), _ProgressLog(cache, file_count)
     messages: list[str] = []
+    image_keys = np.zeros(file_count, np.uint64)
     for rows in iterate_blocks(file_count):
         block_files = list(islice(remaining_files, BLOCK_ROW_COUNT))
-        block, errors = cache.load_outputs(block_files, partial(progress.log_count, rows.start))
+        on_progress = partial(progress.log_count, rows.start)
+        block, errors = cache.load_outputs(block_files, on_progress, image_keys[rows])
         outputs[rows] = convert_block(block)
         is_readable[rows][list(errors)] = False
         messages += map(str, islice(errors.values(), MAX_LOGGED_ERROR_COUNT - len(messages)))
     outputs[~is_readable] = 0
-    return LoadedOutputs(outputs, is_readable, messages)
+    return LoadedOutputs(outputs, is_readable, messages, image_keys)
+
+
+def check_files(cache: OutputCache, files: Iterable[ImageFile], file_count: int) -> LoadedOutputs:
+    """Like `load_all_outputs`, but keep no values."""
+    return load_all_outputs(cache, files, file_count, lambda block: block[:, :0])
 
 
 class _ProgressLog:

@@ -7,7 +7,7 @@ from petrel.client.images.directory import ProxyImages
 from petrel.client.proxy_set import ProxySet
 from petrel.learner.cache import OutputCache
 from petrel.learner.class_heads import compute_distributions
-from petrel.learner.outputs import load_all_outputs
+from petrel.learner.outputs import check_files, load_all_outputs
 from petrel.learner.recipe import Matrix, fit_projection, iterate_blocks, sample_rows
 from petrel.protocol.label_types import MULTILABEL
 
@@ -35,8 +35,7 @@ class ProxyFeatures:
             return False
         image_ids = [proxy_set.image_ids[row] for row in np.flatnonzero(~self._is_readable)]
         files = self._images.list_files(image_ids)
-        outputs = load_all_outputs(self._cache, files, len(image_ids), lambda block: block[:, :0])
-        return not outputs.is_readable.any()
+        return not check_files(self._cache, files, len(image_ids)).is_readable.any()
 
     def compute_probabilities(self, head: Matrix, image_indices: Matrix | None = None) -> Matrix:
         """Return [image, finding], with NaN for an unreadable image or a NaN column of `head`."""

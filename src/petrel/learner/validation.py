@@ -1,7 +1,8 @@
-"""Splitting the private images by patient, and scoring a model on the validation part."""
+"""Selecting patients for validation, and scoring a model on their images."""
 
 import hashlib
 from collections.abc import Iterable, Sequence
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,12 +14,14 @@ RESAMPLE_COUNT = 200
 
 
 def select_validation_rows(patient_ids: Iterable[str]) -> NDArray[np.bool_]:
-    """A patient's part depends on the ID alone.
-
-    So after an edit of the table, no earlier checkpoint is validated on its training images.
-    """
+    """Return the part of each new patient, which depends on the ID alone."""
     hashes = [int.from_bytes(hashlib.sha256(each.encode()).digest()[:4]) for each in patient_ids]
     return np.array(hashes) < VALIDATION_SHARE * 2**32
+
+
+def has_both_classes(labels: Matrix) -> Matrix:
+    """Return the mask of the findings that have an AUROC."""
+    return np.asarray((labels == 0).any(axis=0) & (labels == 1).any(axis=0))
 
 
 def compute_resampled_aurocs(scores: Matrix, labels: Matrix, patient_ids: Sequence[str]) -> Matrix:
@@ -32,8 +35,9 @@ def compute_resampled_aurocs(scores: Matrix, labels: Matrix, patient_ids: Sequen
     weights[:, 0] = 1
     aurocs = [
         _compute_weighted_aurocs(np.nan_to_num(column), truth, weights, patient_indices)
-        for column, truth in zip(scores.T, labels.T, strict=True)
-        if (truth == 0).any() and (truth == 1).any()
+        for column, truth in compress(
+            zip(scores.T, labels.T, strict=True), has_both_classes(labels)
+        )
     ]
     return np.mean(aurocs, axis=0) if aurocs else np.full(1 + RESAMPLE_COUNT, 0.5)
 

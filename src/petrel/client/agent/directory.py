@@ -7,6 +7,7 @@
     health.json         what the agent is doing, and what needs attention
     .owned/<N>          an empty file that marks checkpoints/<N> as the agent's
     .teachers/          the signed documents for provenance.json
+    .split.npz          the private images that the built-in learner has trained or validated on
 
 Invariant: replacing `state.json` commits a change. A checkpoint is synced before the state names
 it, and all else is derived from the state, so a kill at any point loses only unfinished work.
@@ -94,6 +95,7 @@ class AgentDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         self.best_path = self.path / "best"
+        self.split_path = self.path / ".split.npz"
         self.teacher_records = TeacherRecords(self.path / ".teachers")
         self._checkpoints_path = self.path / "checkpoints"
         self._markers_path = self.path / ".owned"

@@ -27,6 +27,14 @@ class Evaluation:
     resampled_scores: Sequence[float] = ()
 
 
+@dataclass(frozen=True)
+class DetailedEvaluation(Evaluation):
+    """The built-in learner's, whose validation data can change while the agent runs."""
+
+    validation_digest: str = ""
+    warnings: Sequence[str] = ()
+
+
 @runtime_checkable
 class Learner(Protocol):
     """A site's model, in any framework. A new instance holds the model that the site starts with.

@@ -12,7 +12,13 @@ import msgspec
 from msgspec.structs import replace
 
 from petrel.client.agent.directory import AgentDirectory, DamagedCheckpointError
-from petrel.client.agent.learner import Evaluation, Learner, LearnerError, translate_learner_errors
+from petrel.client.agent.learner import (
+    DetailedEvaluation,
+    Evaluation,
+    Learner,
+    LearnerError,
+    translate_learner_errors,
+)
 from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
 from petrel.client.agent.provenance import Origin, TeacherRecord
 from petrel.client.agent.round_images import load_round_scores
@@ -36,7 +42,10 @@ class CheckpointedModel:
     """
 
     def __init__(self, learner: Learner, directory: AgentDirectory, max_count: int) -> None:
-        self.warnings: list[str] = []
+        self._checkpoint_warnings: list[str] = []
+        self._evaluation_warnings: list[str] = []
+        self._validation_digest = ""
+        """That of the data on which the lineage's scores were computed."""
         self._failure_counts = Counter[int]()
         self._learner = learner
         self._directory = directory
@@ -44,6 +53,10 @@ class CheckpointedModel:
         self._loaded_number: int | None = None
         self._verified_best_number: int | None = None
         self._image_id_lists: ReturnedIdLists = {}
+
+    @property
+    def warnings(self) -> list[str]:
+        return [*self._checkpoint_warnings, *self._evaluation_warnings]
 
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
         """Save the initial model, or score every checkpoint on the current validation data.
@@ -56,7 +69,7 @@ class CheckpointedModel:
             return self._save_checkpoint(lineage, None)
         checkpoints: list[Checkpoint] = []
         errors = []
-        has_changed = False
+        has_changed, validation_digest = False, ""
         for checkpoint in reversed(lineage.checkpoints):
             try:
                 evaluation = self._evaluate_checkpoint(checkpoint)
@@ -69,7 +82,7 @@ class CheckpointedModel:
                 errors.append(error)
                 checkpoints.insert(0, replace(checkpoint, is_usable=False))
                 continue
-            score = evaluation.score
+            score, validation_digest = evaluation.score, evaluation.validation_digest
             if math.isclose(score, checkpoint.score, rel_tol=SCORE_TOLERANCE):
                 score = checkpoint.score
             has_changed |= score != checkpoint.score
@@ -77,8 +90,9 @@ class CheckpointedModel:
             checkpoints.insert(0, replace(checkpoint, score=score, is_usable=True))
         if has_changed:
             logger.info("The checkpoints' scores have changed.")
-        self.warnings = [f"{UNUSABLE_CHECKPOINT_WARNING}: {error}" for error in errors]
-        for warning in self.warnings:
+        self._validation_digest = validation_digest
+        self._checkpoint_warnings = [f"{UNUSABLE_CHECKPOINT_WARNING}: {error}" for error in errors]
+        for warning in self._checkpoint_warnings:
             logger.warning("%s", warning)
         return replace(lineage, checkpoints=checkpoints)
 
@@ -101,8 +115,8 @@ class CheckpointedModel:
             if error is None:
                 self._verified_best_number = best.number
                 break
-            self.warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
-            logger.warning("%s", self.warnings[-1])
+            self._checkpoint_warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
+            logger.warning("%s", self._checkpoint_warnings[-1])
             checkpoints = [
                 replace(each, is_usable=False) if each == best else each
                 for each in lineage.checkpoints
@@ -162,9 +176,8 @@ class CheckpointedModel:
                 self._learner.distill(teacher)
             with translate_learner_errors("saving the teacher's manifest"):
                 self._directory.teacher_records.write_teacher(record, origin)
-            lineage = self._save_checkpoint(lineage, teacher.manifest)
-        self._loaded_number = lineage.latest.number
-        return lineage
+        self._loaded_number = None  # The learner holds a model that is not saved yet.
+        return self._save_checkpoint(lineage, teacher.manifest)
 
     @contextmanager
     def _use_checkpoint(self, checkpoint: Checkpoint) -> Iterator[None]:
@@ -185,11 +198,11 @@ class CheckpointedModel:
                     self._verified_best_number = None
                 raise
 
-    def _evaluate_checkpoint(self, checkpoint: Checkpoint) -> Evaluation:
+    def _evaluate_checkpoint(self, checkpoint: Checkpoint) -> DetailedEvaluation:
         with self._use_checkpoint(checkpoint):
             return self._evaluate_learner()
 
-    def _evaluate_learner(self) -> Evaluation:
+    def _evaluate_learner(self) -> DetailedEvaluation:
         with self._translate_errors("evaluate"):
             result = self._learner.evaluate()
             result = result if isinstance(result, Evaluation) else Evaluation(result)
@@ -197,7 +210,9 @@ class CheckpointedModel:
         for score in scores:
             if not math.isfinite(score):
                 raise LearnerError(f"evaluate returned {score}; expected a finite number")
-        return Evaluation(scores[0], scores[1:])
+        details = result if isinstance(result, DetailedEvaluation) else DetailedEvaluation(0)
+        self._evaluation_warnings = list(details.warnings)
+        return DetailedEvaluation(scores[0], scores[1:], details.validation_digest)
 
     def _describe_model(self) -> dict[str, Any] | None:
         """A learner may use the name for another purpose, so only a JSON object counts."""
@@ -214,6 +229,11 @@ class CheckpointedModel:
         with self._translate_errors("save"):
             number = self._directory.find_unused_number(lineage)
             file_digests = self._directory.write_checkpoint(number, self._learner.save)
+        if lineage.checkpoints:
+            self._loaded_number = number
+            if evaluation.validation_digest != self._validation_digest:
+                lineage = self.prepare_lineage(lineage)
+        self._validation_digest = evaluation.validation_digest
         return add_checkpoint(
             replace(lineage, next_number=number),
             *(manifest, evaluation.score, self._max_count, evaluation.resampled_scores),
