@@ -1,14 +1,14 @@
 """A backup's files in S3-compatible storage.
 
 A lock there would need an expiry, which a paused process outlives. So concurrent backups all copy
-files, and a conditional write of the index lets only one of them finish.
+files, and conditional writes keep an older backup from replacing the index or its copy.
 """
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from petrel.client.operator.backup_directory import BackupError
-from petrel.client.operator.backup_storage import FileStatus
+from petrel.client.operator.backup_storage import LOCK_FILE, FileStatus
 from petrel.storage.buckets import Bucket, ObjectStatus, WriteConflictError
 
 
@@ -53,21 +53,25 @@ class BucketStorage:
         self._bucket.delete_object(key)
 
     @contextmanager
-    def exclude_other_writers(self, index_key: str) -> Iterator[None]:
-        self._expected_etags[index_key] = self._fetch_etag(index_key)
+    def exclude_other_writers(self, *index_keys: str) -> Iterator[None]:
+        self._bucket.require_conditional_writes(LOCK_FILE)
+        self._expected_etags = {key: self._fetch_etag(key) for key in index_keys}
         try:
             yield
         except BackupError as error:
             # The backup that finished first deletes superseded files, which this one then misses.
-            if self._fetch_etag(index_key) != self._expected_etags[index_key]:
-                raise self._create_conflict_error(index_key) from error
+            for key, expected_etag in self._expected_etags.items():
+                if self._fetch_etag(key) != expected_etag:
+                    raise self._create_conflict_error(key) from error
             raise
         finally:
             self._expected_etags.clear()
 
     def _fetch_etag(self, key: str) -> str | None:
-        status = self._bucket.list_objects(key).get(key)
-        return status.etag if status else None
+        try:
+            return self._bucket.read_object(key)[1]
+        except FileNotFoundError:
+            return None
 
     def _create_conflict_error(self, key: str) -> BackupError:
         return BackupError(

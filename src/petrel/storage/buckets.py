@@ -6,8 +6,9 @@ boto3 reads the credentials, the region and the endpoint from the usual `AWS_*` 
 import base64
 import hashlib
 import re
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
@@ -17,6 +18,7 @@ from petrel.protocol.errors import PetrelError
 URL_SCHEME = "s3://"
 URL_PATTERN = re.compile(r"s3://([A-Za-z0-9._-]{3,255})((?:/[^/?#]+)*)/?")
 CONFLICT_CODES = ("PreconditionFailed", "ConditionalRequestConflict")
+RETRY_DELAY_SECONDS = 0.2
 
 
 class BucketError(PetrelError):
@@ -31,7 +33,6 @@ class WriteConflictError(BucketError):
 class ObjectStatus:
     size: int
     modified_at: datetime
-    etag: str
 
 
 def parse_bucket_url(url: str) -> tuple[str, str]:
@@ -52,6 +53,7 @@ class Bucket:
 
         self._name, self._prefix = parse_bucket_url(url)
         self.url = url.removesuffix("/")
+        self._attempt_count = attempt_count
         config = Config(
             connect_timeout=timeout_seconds,
             read_timeout=timeout_seconds,
@@ -65,32 +67,67 @@ class Bucket:
 
     def read_object(self, key: str) -> tuple[bytes, str]:
         """Return the content and the ETag. Raises FileNotFoundError."""
-        with self._translate_errors(key):
-            response = self._client.get_object(Bucket=self._name, Key=self._prefix + key)
-            return response["Body"].read(), response["ETag"]
+        remaining_attempt_count = self._attempt_count
+        while True:
+            with self._translate_errors(key):
+                response = self._client.get_object(Bucket=self._name, Key=self._prefix + key)
+            try:
+                with self._translate_errors(key):
+                    return response["Body"].read(), response["ETag"]
+            except BucketError:  # The retries of boto3 end with the response's headers.
+                remaining_attempt_count -= 1
+                if not remaining_attempt_count:
+                    raise
 
     def write_object(self, key: str, content: bytes) -> None:
         self._put_object(key, content)
 
     def replace_object(self, key: str, content: bytes, expected_etag: str | None) -> str:
-        """Return the new ETag. None expects no object. Raises WriteConflictError."""
-        condition = {"IfMatch": expected_etag} if expected_etag else {"IfNoneMatch": "*"}
-        try:
-            return self._put_object(key, content, **condition)
-        except FileNotFoundError as error:
-            raise WriteConflictError(f"{self.url}/{key} was deleted") from error
+        """Return the new ETag. None expects no object.
+
+        Raises WriteConflictError only if the object has neither `expected_etag` nor `content`.
+        """
+        for attempt_index in range(self._attempt_count):
+            time.sleep(RETRY_DELAY_SECONDS * max(0, attempt_index - 1))
+            # Some stores match an ETag only without its quotes.
+            etag = expected_etag and expected_etag.strip('"' if attempt_index % 2 else "")
+            condition = {"IfMatch": etag} if etag else {"IfNoneMatch": "*"}
+            with suppress(WriteConflictError, FileNotFoundError):
+                return self._put_object(key, content, **condition)
+            stored_content = stored_etag = None
+            with suppress(FileNotFoundError):
+                stored_content, stored_etag = self.read_object(key)
+            if stored_etag and stored_content == content:  # boto3 repeated an applied write.
+                return stored_etag
+            if stored_etag != expected_etag:
+                raise WriteConflictError(f"another writer has changed {self.url}/{key}")
+        raise BucketError(
+            f"cannot use {self.url}/{key}: the store refuses a conditional write whose condition "
+            "is true"
+        )
+
+    def require_conditional_writes(self, key: str) -> None:
+        """Raise BucketError if the store ignores a false condition. Overwrites the object `key`."""
+        self._put_object(key, b"")
+        for condition in ({"IfMatch": f'"{"0" * 32}"'}, {"IfNoneMatch": "*"}):
+            with suppress(WriteConflictError):
+                self._put_object(key, b"", **condition)
+                raise BucketError(
+                    f"cannot use {self.url}: the store accepted a write with the false condition "
+                    f"{condition}; expected a store that supports conditional writes"
+                )
 
     def delete_object(self, key: str) -> None:
         with self._translate_errors(key):
             self._client.delete_object(Bucket=self._name, Key=self._prefix + key)
 
     def list_objects(self, prefix: str = "") -> dict[str, ObjectStatus]:
-        """Return the objects whose keys start with `prefix`, by key."""
+        """Return the objects whose keys start with `prefix`, by key. A store may list them late."""
         with self._translate_errors(prefix):
             paginator = self._client.get_paginator("list_objects_v2")
             return {
                 entry["Key"].removeprefix(self._prefix): ObjectStatus(
-                    entry["Size"], entry["LastModified"], entry["ETag"]
+                    entry["Size"], entry["LastModified"]
                 )
                 for page in paginator.paginate(Bucket=self._name, Prefix=self._prefix + prefix)
                 for entry in page.get("Contents", [])

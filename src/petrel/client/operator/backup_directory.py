@@ -6,9 +6,9 @@
     checks.json   when each file was last hashed; a restore does not need it
 
 Invariant: the index is replaced only after all its files are synced, and files are deleted only
-after that. So an interruption leaves the previous backup whole. Only files with generated names
-are deleted, and never one that the cluster has lost. They were listed before the index was fetched,
-so no later index of a concurrent backup needs them.
+after both copies of the index are replaced. So an interruption leaves the previous backup whole.
+Only files with generated names are deleted, and never one that the cluster has lost. They were
+listed before the index was fetched, so no later index of a concurrent backup needs them.
 """
 
 import hashlib
@@ -76,6 +76,9 @@ class _Check(msgspec.Struct, array_like=True):
     checked_at: float
 
 
+_UNCHECKED = _Check(-1, 0, 0)
+
+
 class BackupDirectory:
     """All methods raise BackupError. With `task`, a file's name lacks that task's prefix."""
 
@@ -89,23 +92,15 @@ class BackupDirectory:
 
     def read_index(self) -> BackupIndex:
         """Return the first intact copy."""
-        index_location = self.storage.get_location(INDEX_FILE)
         with self._translate_errors():
-            if not self._has_index():
-                message = f"{self.location} is no backup: {index_location} does not exist"
-                names = self.storage.list_entries("").keys()
-                if names & {FILES_DIRECTORY, LOCK_FILE} and not self._list_foreign_keys():
-                    message += (
-                        ". The first `petrel backup create` was interrupted, or is still running"
-                    )
-                raise BackupError(message)
-        document = next(filter(None, map(self._read_index_document, INDEX_KEYS)), None)
-        if document is None:
-            raise BackupError(f"{index_location} is damaged; back up to another directory")
-        try:
-            return msgspec.json.decode(document, type=BackupIndex)
-        except msgspec.DecodeError as error:
-            raise BackupError(f"{index_location} is from a later release: {error}") from error
+            if index := self._find_index():
+                return index
+            index_location = self.storage.get_location(INDEX_FILE)
+            message = f"{self.location} is no backup: {index_location} does not exist"
+            names = self.storage.list_entries("").keys()
+            if names & {FILES_DIRECTORY, LOCK_FILE} and not self._list_foreign_keys():
+                message += ". The first `petrel backup create` was interrupted, or is still running"
+            raise BackupError(message)
 
     def read_file(self, name: str) -> bytes:
         """Return the first intact copy."""
@@ -132,7 +127,7 @@ class BackupDirectory:
         # Release 0.2.0 made no second copies, and an interrupted run may not have finished them.
         copy_count = 2 if any(map(self.storage.get_status, [INDEX_KEYS[-1], CHECKS_FILE])) else 1
         index_keys = INDEX_KEYS[:copy_count]
-        damaged_keys = [key for key in index_keys if self._read_index_document(key) is None]
+        damaged_keys = [key for key in index_keys if not self._is_index_copy_usable(key, index)]
         for count, name in enumerate(index.files, 1):
             with self._translate_errors():
                 keys = self._list_keys(name)[:copy_count]
@@ -157,7 +152,7 @@ class BackupDirectory:
                     f"{self.location} is neither empty nor a backup: it has "
                     f"{self.storage.get_location(foreign_keys[0])}, and no {INDEX_FILE}"
                 )
-            with self.storage.exclude_other_writers(INDEX_FILE):
+            with self.storage.exclude_other_writers(*INDEX_KEYS):
                 previous = self._find_index()
                 previous_names = set(previous.files if previous else [])
                 # Hashing comes first, because the cluster soon deletes some files of an index.
@@ -175,11 +170,18 @@ class BackupDirectory:
         repaired_names = sorted(damaged_names.intersection(index.files))
         return BackupUpdate(index, byte_count, repaired_names, deletion_errors)
 
-    def _has_index(self) -> bool:
-        return any(map(self.storage.get_status, INDEX_KEYS))
-
     def _find_index(self) -> BackupIndex | None:
-        return self.read_index() if self._has_index() else None
+        index = next(filter(None, map(self._read_index_copy, INDEX_KEYS)), None)
+        if index is None and any(map(self.storage.get_status, INDEX_KEYS)):
+            index_location = self.storage.get_location(INDEX_FILE)
+            raise BackupError(f"{index_location} is damaged; back up to another directory")
+        return index
+
+    def _is_index_copy_usable(self, key: str, index: BackupIndex) -> bool:
+        """An interrupted backup leaves the previous index in a copy, and keeps all its files."""
+        copy = self._read_index_copy(key)
+        other_names = sorted(set(copy.files).difference(index.files)) if copy else []
+        return bool(copy) and not self.list_damaged_files(other_names, lambda *_: None)
 
     def _list_foreign_keys(self) -> list[str]:
         """Return the keys of the entries that an interrupted first backup cannot have left."""
@@ -243,9 +245,9 @@ class BackupDirectory:
         with suppress(FileNotFoundError, msgspec.DecodeError):
             content = self.storage.read_file(CHECKS_FILE)
             previous = msgspec.json.decode(content, type=dict[str, _Check])
-        checks, hashed_bytes, unchecked = {}, 0, _Check(-1, 0, 0)
-        for name in sorted(files, key=lambda name: previous.get(name, unchecked).checked_at):
-            check, status = previous.get(name, unchecked), files[name]
+        checks, hashed_bytes = {}, 0
+        for name in sorted(files, key=lambda name: previous.get(name, _UNCHECKED).checked_at):
+            check, status = previous.get(name, _UNCHECKED), files[name]
             is_due = should_check_all or hashed_bytes < self.storage.routine_check_bytes
             if is_due or (check.size, check.mtime_ns) != status:
                 hashed_bytes += status.size
@@ -321,9 +323,8 @@ class BackupDirectory:
                 for count, name in enumerate(missing_names, 1):
                     byte_count += self._copy_file(transport, name)
                     status = self.storage.get_status(self._list_keys(name)[0])
-                    if status is None:
-                        raise BackupError(f"{self.get_file_location(name)} was deleted meanwhile")
-                    checks[name] = _Check(*status, time.time())
+                    # If the storage lists the file late, the next backup hashes it.
+                    checks[name] = _Check(*status, time.time()) if status else _UNCHECKED
                     on_progress(count, len(missing_names))
                 return index, byte_count
             except ProblemError:
@@ -350,15 +351,21 @@ class BackupDirectory:
         except OSError:
             return False
 
-    def _read_index_document(self, key: str) -> bytes | None:
+    def _read_index_copy(self, key: str) -> BackupIndex | None:
         """Return None unless the file is intact."""
+        location = self.storage.get_location(key)
         try:
             document, _, digest = self.storage.read_file(key).rstrip().rpartition(b"\n")
         except PermissionError as error:
-            raise BackupError(f"cannot read {self.storage.get_location(key)}: {error}") from error
+            raise BackupError(f"cannot read {location}: {error}") from error
         except OSError:
             return None
-        return document if hashlib.sha256(document).hexdigest().encode() == digest else None
+        if hashlib.sha256(document).hexdigest().encode() != digest:
+            return None
+        try:
+            return msgspec.json.decode(document, type=BackupIndex)
+        except msgspec.DecodeError as error:
+            raise BackupError(f"{location} is from a later release: {error}") from error
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

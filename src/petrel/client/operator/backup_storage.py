@@ -33,7 +33,7 @@ class BackupStorage(Protocol):
         """Return the path or URL."""
 
     def get_status(self, key: str) -> FileStatus | None:
-        """Return None if there is no such file."""
+        """Return None if there is no such file. Like a listing, it may lag behind a write."""
 
     def list_entries(self, directory: str) -> dict[str, FileStatus | None]:
         """Return the entries by name, with None for those that are not files."""
@@ -45,8 +45,8 @@ class BackupStorage(Protocol):
 
     def delete_file(self, key: str) -> None: ...
 
-    def exclude_other_writers(self, index_key: str) -> AbstractContextManager[None]:
-        """Inside, a write of `index_key` succeeds only if no other process has written it."""
+    def exclude_other_writers(self, *index_keys: str) -> AbstractContextManager[None]:
+        """Inside, a write of one of `index_keys` fails if another process has written that key."""
 
 
 class DirectoryStorage:
@@ -81,7 +81,7 @@ class DirectoryStorage:
         (self._path / key).unlink()
 
     @contextmanager
-    def exclude_other_writers(self, index_key: str) -> Iterator[None]:
+    def exclude_other_writers(self, *index_keys: str) -> Iterator[None]:
         create_directory(self._path)
         with lock_file(self._path / LOCK_FILE, lambda: None):
             yield
