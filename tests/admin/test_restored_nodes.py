@@ -26,6 +26,14 @@ def interrupt_command(*_):
     raise click.Abort
 
 
+def fetch_list(network, node_index):
+    url = network.cluster.addresses[node_index].endpoint
+    endpoint = Endpoint(url, "none", network.operator.transport.tls_context)
+    timeouts = {"connect_timeout_seconds": 30, "read_timeout_seconds": 30}
+    with suppress(PetrelError):
+        return endpoint.fetch_response("GET", "/v1/endpoints", **timeouts).body
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("is_backup_older", [False, True])
 def test_restored_cluster_starts_without_the_removed_node(tmp_path, monkeypatch, is_backup_older):
@@ -64,28 +72,37 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
         start_restored_nodes(network)
         run_operator_command(network, "node", "remove", 1)
 
-        def fetch_list(node_index):
-            url, context = (
-                cluster.addresses[node_index].endpoint,
-                network.operator.transport.tls_context,
-            )
-            with suppress(PetrelError):
-                return (
-                    Endpoint(url, "none", context)
-                    .fetch_response(
-                        "GET", "/v1/endpoints", connect_timeout_seconds=30, read_timeout_seconds=30
-                    )
-                    .body
-                )
-
-        expected = wait_until(lambda: fetch_list(0))
-        # A background loop stores the list, and the command does not wait for it.
-        stored_path = cluster.get_data_directory(1) / "etcd" / "endpoints.json"
-        wait_until(lambda: stored_path.exists() and stored_path.read_bytes() == expected)
+        expected = wait_until(lambda: fetch_list(network, 0))
         cluster.kill_node(1)
         cluster.start_node(1)
 
-        assert wait_until(lambda: fetch_list(1), 60) == expected
+        assert wait_until(lambda: fetch_list(network, 1), 60) == expected
+
+
+@pytest.mark.slow
+def test_node_that_was_down_during_its_removal_serves_the_list(tmp_path):
+    with start_small_network(tmp_path, 3) as network:
+        cluster = network.cluster
+        run_operator_command(network, "cluster", "rotate-keys", cluster.directory)
+        network.publish_round()
+        create_backup(network)
+        lose_every_disk(network)
+        run_operator_command(network, "backup", "restore", tmp_path / "backup", cluster.directory)
+        start_restored_nodes(network)
+        run_operator_command(network, "round", "resume", "--confirm-repeated")
+        network.publish_round()
+        cluster.kill_node(2)
+        run_operator_command(network, "node", "remove", 2)
+        expected = wait_until(lambda: fetch_list(network, 0))
+
+        cluster.start_node(2)
+        assert wait_until(lambda: fetch_list(network, 2), 60) == expected
+
+        cluster.kill_node(2)
+        # Release 0.5.0 stored the signed list in that file.
+        (cluster.get_data_directory(2) / "etcd" / "endpoints.json").write_bytes(expected)
+        cluster.start_node(2)
+        assert wait_until(lambda: fetch_list(network, 2), 60) == expected
 
 
 @pytest.mark.slow

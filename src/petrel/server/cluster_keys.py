@@ -85,6 +85,14 @@ class ClusterKeys:
             document = replace(document, task=self._store.task)
         return sign_document(document, pair.private_key)
 
+    def sign_stored_list(self, document: EndpointList) -> EndpointList:
+        """Sign with the last of its `signing_keys`, or else the first key. Raises ApiError."""
+        keys = document.signing_keys
+        for pair in self._pairs.values():
+            if not keys or pair.public_key == keys[-1].public_key:
+                return sign_document(document, pair.private_key)
+        raise UnavailableError(f"this removed node's {SECRETS_FILE} lacks its last signing key")
+
     def sign_replacement(self, manifest: Manifest) -> Manifest:
         """Sign the version that follows a retraction, which repeats an earlier round's number.
 

@@ -27,6 +27,7 @@ from petrel.protocol.errors import (
 from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, EndpointList
 from petrel.protocol.recovery.forks import Fork
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.signing_keys import SigningKey
 from petrel.protocol.tasks import split_task_route
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
@@ -34,6 +35,7 @@ from petrel.server.concurrency import run_with_fsync
 from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller
 from petrel.server.http.admission import TOKEN_SHA256
 from petrel.server.http.routes import route
+from petrel.storage.disk import translate_disk_errors
 
 FORK_PATHS = (
     "/v1/endpoints",
@@ -74,6 +76,15 @@ def create_endpoint_list(cluster_id: str, node_list: NodeList, base_version: int
     )
 
 
+class _ListInputs(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the signed list takes from etcd, besides the node list."""
+
+    signing_keys: list[SigningKey] = []
+    base_version: int = 0
+    version: int = 0
+    """Releases up to 0.5.0 stored a whole EndpointList, whose base version is unknown."""
+
+
 class EndpointHandlers:
     def __init__(
         self,
@@ -93,20 +104,19 @@ class EndpointHandlers:
         self._fetch_fork_time = fetch_fork_time
         self._cached: tuple[NodeList, int, EndpointList] | None = None
         self._stored_path = data_path / "etcd" / "endpoints.json"
-        self._stored_list: EndpointList | None = None
+        self._stored_inputs = _ListInputs()
         with suppress(OSError, ValueError):
-            self._stored_list = msgspec.json.decode(
-                self._stored_path.read_bytes(), type=EndpointList
-            )
+            content = self._stored_path.read_bytes()
+            self._stored_inputs = msgspec.json.decode(content, type=_ListInputs)
 
-    async def store_list(self) -> None:
-        """A removed node starts no etcd, so it cannot sign a list after a restart."""
-        if self._registry.node_list.version > 1:
-            document = await self.get_endpoints()
-            if document != self._stored_list:
-                content = msgspec.json.encode(document)
+    async def store_inputs(self) -> None:
+        """A removed node starts no etcd, so after a restart it has only these and the node list."""
+        if (inputs := self._get_inputs()) != self._stored_inputs:
+            self._keys.require_current_keys()
+            content = msgspec.json.encode(inputs)
+            with translate_disk_errors():
                 await run_with_fsync(replace_private_file, self._stored_path, content)
-                self._stored_list = document
+            self._stored_inputs = inputs
 
     @route("GET", "/v1/endpoints", PUBLIC)
     async def get_endpoints(self) -> EndpointList:
@@ -114,12 +124,11 @@ class EndpointHandlers:
         # Its uncommitted list is ahead of the cluster's, so it would pass as proof of a fork.
         if not self._registry.node_list.version:
             raise UnavailableError("this added node has not received the node list yet")
-        snapshot, own_list = self._store.snapshot, self._get_list()
-        if own_list is self._stored_list:
-            return own_list
-        keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []][1:]
+        keys = self._get_inputs().signing_keys
         round_number = max([1, *(key.first_round for key in keys)])
-        document = replace(own_list, round=round_number, signing_keys=keys)
+        document = replace(self._get_list(), round=round_number, signing_keys=keys)
+        if self._needs_stored_inputs():
+            return self._keys.sign_stored_list(document)
         return self._keys.sign_document(document)
 
     @route("POST", "/v1/endpoints/seen", ALL_ROLES)
@@ -186,11 +195,22 @@ class EndpointHandlers:
             principal is not None and principal.role != "site"
         )
 
+    def _needs_stored_inputs(self) -> bool:
+        is_removed = self._registry.node_list.states[self._node_index] == "removed"
+        return is_removed and self._store.snapshot.get(records.CLUSTER) is None
+
+    def _get_inputs(self) -> _ListInputs:
+        if self._needs_stored_inputs():
+            return self._stored_inputs
+        snapshot = self._store.snapshot
+        keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []]
+        return _ListInputs(keys[1:], get_last_lost_round(snapshot))
+
     def _get_list(self) -> EndpointList:
-        node_list, base = self._registry.node_list, get_last_lost_round(self._store.snapshot)
+        node_list, inputs = self._registry.node_list, self._get_inputs()
+        base = inputs.base_version
         if self._cached is None or self._cached[0] is not node_list or self._cached[1] != base:
             self._cached = node_list, base, create_endpoint_list(self._cluster_id, node_list, base)
-        stored, is_removed = self._stored_list, self._node_index not in node_list.present_nodes
-        if stored and is_removed and stored.version >= self._cached[2].version:
-            return stored
+        if inputs.version > self._cached[2].version:
+            return replace(self._cached[2], version=inputs.version)
         return self._cached[2]

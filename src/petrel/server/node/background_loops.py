@@ -304,8 +304,8 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         Loop(copy_recovery_timeout, [SETTINGS], is_optional=True, is_node_wide=True),
         Loop(changes.store_node_list, [NODE_LIST], is_node_wide=True),
         Loop(
-            create_endpoint_handlers(node).store_list,
-            [NODE_LIST, KEYS],
+            create_endpoint_handlers(node).store_inputs,
+            [KEYS, LOST_HISTORIES],
             is_optional=True,
             is_node_wide=True,
         ),
