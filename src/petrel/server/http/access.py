@@ -27,6 +27,7 @@ OPERATORS: tuple[Role, ...] = ("operator",)
 OBSERVERS: tuple[Role, ...] = ("operator", "read-only")
 ALL_ROLES = SITES + OBSERVERS
 INVALID_TOKEN_DETAIL = "the token is unknown, revoked or rotated"
+MAX_SHARED_READ_AGE_SECONDS = 1
 
 
 @dataclass(frozen=True)
@@ -136,8 +137,15 @@ class Authorizer:
             )
 
 
-async def confirm_token(store: MetadataStore, token_sha256: str, read_count: int) -> Snapshot:
-    """Return `store.read_snapshot_after(read_count)` if it has the token. Raises ApiError."""
+async def confirm_token(
+    store: MetadataStore, token_sha256: str, read_count: int | None = None
+) -> Snapshot:
+    """Return the snapshot of a new read if it has the token. Raises ApiError.
+
+    With `read_count`, a later read of at most MAX_SHARED_READ_AGE_SECONDS ago suffices.
+    """
+    if read_count is None or store.read_age_seconds > MAX_SHARED_READ_AGE_SECONDS:
+        read_count = store.started_read_count
     snapshot = await store.read_snapshot_after(read_count)
     _require_started(snapshot)
     if snapshot.get(records.TOKENS, token_sha256) is None:

@@ -4,7 +4,11 @@ import re
 
 from aiohttp import web
 
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.rpc.tasks import spawn_task
+from petrel.server.http.admission import STORE, TOKEN_SHA256
 from petrel.server.http.exchange import EXCHANGE, OpenFile, describe_response
 from petrel.server.http.exchange import RangeReader as RangeReader
 from petrel.server.http.frontend.messages import FileRange
@@ -67,20 +71,39 @@ async def stream_range(
 ) -> web.StreamResponse:
     """Have the request's worker send `response`, with `part` of `file` as its body.
 
-    Raises ApiError if it occurs before the first byte; a later one aborts the connection.
+    Raises ApiError if it occurs before the first byte; a later one aborts the connection, and
+    so does the revocation of the request's token.
     """
     exchange, head = request[EXCHANGE], await describe_response(request, response)
     readers = exchange.open_files.setdefault(part.key, [])
     readers.append(file)
+    revocation_watch = spawn_task(_abort_revoked_downloads(request))
     try:
         await exchange.frontend.send_range(
             exchange.head.request_id, head, part, idle_timeout_seconds
         )
     finally:
+        revocation_watch.cancel()
         readers.remove(file)
         if not readers:
             del exchange.open_files[part.key]
     return response
+
+
+async def _abort_revoked_downloads(request: web.Request) -> None:
+    exchange = request[EXCHANGE]
+    if exchange.confirm_token is None:  # The route is public.
+        return
+    store, digests = request.app[STORE], set(exchange.head.shared_tokens or [request[TOKEN_SHA256]])
+
+    def list_revoked_tokens(snapshot: Snapshot) -> list[str]:
+        return [digest for digest in digests if snapshot.get(records.TOKENS, digest) is None]
+
+    while digests:
+        await store.wait_until([records.TOKENS], list_revoked_tokens)
+        revoked_digests = list_revoked_tokens(store.snapshot)
+        digests.difference_update(revoked_digests)
+        await exchange.frontend.abort_downloads(revoked_digests)
 
 
 def _get_range(request: web.Request, etag: str) -> slice | None:

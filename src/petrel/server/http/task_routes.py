@@ -42,9 +42,7 @@ class TaskRoutes:
             if shared_digests := request[EXCHANGE].head.shared_tokens:
                 raise DeferredAnswerError(ExcludedTokens(list(shared_digests)))
             # Only the holder of a token learns which tasks exist.
-            await confirm_token(
-                self._store, request.get(TOKEN_SHA256, ""), self._store.started_read_count
-            )
+            await confirm_token(self._store, request.get(TOKEN_SHA256, ""))
             routes = await self._load_routes(task)
             self._handlers[task] = {(r.method, r.path): cast(Handler, r.handler) for r in routes}
         try:

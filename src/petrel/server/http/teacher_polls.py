@@ -2,7 +2,8 @@
 
 Invariant: a poll is answered from a snapshot that has every write which was committed before the
 poll arrived, and that snapshot has the caller's token. Any read that began after the arrival proves
-this, so a poll that waits usually shares one that the node has made for another reason.
+this, and the change that releases a poll shows that the mirror is still current. A poll that
+expires has no such evidence, so it needs a read that begins after its expiry.
 """
 
 import secrets
@@ -48,7 +49,8 @@ class TeacherPolls:
         # The answer after a change of the nodes moves the client off one that leaves.
         if is_published or hold.is_expired or hold.list_revision != list_revision:
             assert exchange.confirm_token is not None
-            return await exchange.confirm_token(hold.read_count)
+            read_count = self._store.started_read_count if hold.is_expired else hold.read_count
+            return await exchange.confirm_token(read_count)
         if state not in self._frontends:
             self._frontends[state] = set()
             spawn_task(self._release_polls(state))

@@ -144,9 +144,7 @@ class UploadHandlers:
         """Start a resumable upload. `Content-Type` names the format of the whole body."""
         arguments = request, caller, round, key, proxy_set_id, scored_set_id, length, previous_id
         start_upload = partial(self._start_upload, *arguments, may_defer=queue_mode == "retry")
-        confirm_caller = partial(
-            confirm_token, self.store, caller.token_sha256, self.store.started_read_count
-        )
+        confirm_caller = partial(confirm_token, self.store, caller.token_sha256)
         set_ids = filter(None, [proxy_set_id, scored_set_id])
         is_open = get_newest_round(self.store.snapshot).number == round
         if not (is_open and all(map(self.proxy_sets.find_whole_set, set_ids))):

@@ -27,6 +27,7 @@ from petrel.server.http.frontend.messages import (
     RequestHead,
     Response,
     ResumedContent,
+    hash_bearer_token,
 )
 from petrel.server.http.frontend.open_request import OpenRequest
 from petrel.server.http.frontend.shared_requests import SharedRequests
@@ -78,6 +79,13 @@ class Frontend:
     async def abort_connections(self) -> None:
         for connection in list(self._registry.connections):
             connection.abort()
+
+    async def abort_downloads(self, token_digests: list[str]) -> None:
+        digests = set(token_digests)
+        for source in list(self._requests.values()):
+            request = source.request
+            if request.method == "GET" and hash_bearer_token(request.headers) in digests:
+                source.abort_connection()
 
     async def release_requests(self, topic: str) -> None:
         self._held_requests.release_requests(topic)
