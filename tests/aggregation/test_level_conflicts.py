@@ -2,13 +2,15 @@
 
 import numpy as np
 import pytest
-from scipy.special import logit
+from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator
+from petrel.aggregation.analysis import FindingSample, screen_finding
 from petrel.aggregation.statistics import Category
-from tests.aggregation.synthetic_votes import SECRET
+from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits
 from tests.aggregation.test_accuracy_limits import combine_logits
-from tests.aggregation.test_raw_predictions import generate_votes_by_image_type
+from tests.aggregation.test_raw_predictions import combine_rounds, generate_votes_by_image_type
+from tests.aggregation.vote_histories import find_wrong_labels
 
 
 def generate_opposed_logits(rng, upper_site_count, scatter=0.5):
@@ -29,6 +31,14 @@ def test_equal_groups_with_opposite_biases_dispute_the_finding_whoever_is_absent
         assert (aggregator.statistics.categories[~is_absent] == Category.DISPUTED).all()
 
 
+@pytest.mark.parametrize(("upper_site_count", "has_quorum"), [(50, False), (65, True)])
+def test_screening_reports_no_quorum_for_a_disputed_finding(upper_site_count, has_quorum):
+    votes = encode_logits(generate_opposed_logits(np.random.default_rng(0), upper_site_count))
+    sample = FindingSample(votes, np.zeros(votes.shape[1], np.uint32))
+
+    assert screen_finding(SECRET, create_inputs(100), sample, 15).has_quorum == has_quorum
+
+
 @pytest.mark.parametrize(
     ("roster_size", "upload_count", "upper_site_count"),
     [(100, 100, 15), (100, 100, 40), (100, 46, 15), (75, 32, 14)],
@@ -40,6 +50,24 @@ def test_minority_or_fault_budget_disputes_nothing(roster_size, upload_count, up
     combine_logits(aggregator, logits)
 
     assert aggregator.statistics.is_eligible.all()
+
+
+@pytest.mark.parametrize("prevalence", [0.02, 0.2, 0.8])
+@pytest.mark.parametrize(
+    ("positive_logits", "negative_logits"),
+    [((2.4, 6), (-8, -8)), ((1, 6), (-14, -14)), ((2.2, 6), (-2.2, -7)), ((2, 5), (-6, -2.5))],
+)
+def test_equal_groups_that_differ_only_in_confidence_dispute_nothing(
+    prevalence, positive_logits, negative_logits
+):
+    rng = np.random.default_rng(0)
+    means = (np.resize(logits, (100, 1)) for logits in (positive_logits, negative_logits))
+    logits = np.where(rng.random(2000) < prevalence, *means) + rng.normal(0, 0.3, 2000)
+    votes = expit(rng.normal(logits, 0.3)).round(2)
+
+    for labels in combine_rounds([votes] * 2):
+        assert np.isfinite(labels).all()
+        assert not find_wrong_labels(labels, votes).any()
 
 
 def test_biased_majority_of_an_image_type_is_reported():

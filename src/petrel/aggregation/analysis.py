@@ -76,7 +76,7 @@ class FindingScreening(NamedTuple):
     has_usable_votes: Mask
     """[site]. With `enable_screening` off, `analyze_finding` also counts sites that abstain."""
     has_quorum: bool
-    """Whether a sampled image has a quorum of counted votes."""
+    """Whether a sampled image has a quorum of counted votes, and the finding is not disputed."""
 
 
 class _Screening(NamedTuple):
@@ -151,16 +151,17 @@ def analyze_finding(
 def screen_finding(
     secret: bytes, inputs: RoundInputs, sample: FindingSample, min_peer_count: int
 ) -> FindingScreening:
-    """Take the first step of `analyze_finding`, for `inputs` with one finding."""
+    """Take the steps of `analyze_finding` that decide the quorum, for `inputs` with one finding."""
     sample, scores, screening = _screen_sample(secret, inputs, sample)
     is_counted, has_voted = screening.priors > 0, scores.vote_shares >= inputs.min_vote_shares
     [quorum] = inputs.get_cell_quorums([int(is_counted.sum())])
     rows = np.flatnonzero(has_voted & inputs.may_vote[:, 0])
     order = np.argsort(draw_integers(secret, "screening panel", inputs.round_number, len(rows)))
+    has_quorum = (count_votes(sample.votes, is_counted) >= quorum).any()
     return FindingScreening(
         find_corroborated_sites(scores, rows[order], min_peer_count, MIN_CORRELATION),
         is_counted & has_voted,
-        bool((count_votes(sample.votes, is_counted) >= quorum).any()),
+        bool(has_quorum) and _calibrate_sites(inputs, sample, scores, screening) is not None,
     )
 
 
@@ -283,8 +284,7 @@ def _calibrate_sites(
     if not (priors * scores.vote_shares).any():
         return None
     is_enabled = inputs.settings.enable_calibration
-    [quorum] = inputs.get_cell_quorums([int(np.count_nonzero(priors))])
-    shared = SharedImages(sample.votes, sample.get_levels(), priors, quorum)
+    shared = SharedImages(inputs, sample.votes, sample.get_levels(), priors)
     calibration = fit_calibration(fit, shared, priors, sample.parent_state, is_enabled)
     if not is_enabled:
         return calibration

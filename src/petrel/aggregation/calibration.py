@@ -98,7 +98,8 @@ def fit_calibration(
     parent_state: State,
     is_enabled: bool,
 ) -> Calibration:
-    """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
+    """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value,
+    as do those of a site that is not `shared.is_comparable`.
 
     The level is measured where logits matter most. Combining votes cancels their independent
     errors, which shrinks the scale by the typical correlation; sharpening undoes most of that,
@@ -127,22 +128,26 @@ def fit_calibration(
     scatter = max(compute_quantile(scatters, weights), 1) / CODES_PER_LOGIT
     bias_radius += BIAS_RADIUS_SCATTERS * scatter
     upper_radius = UPPER_RADIUS_SHARE * bias_radius
-    upper_logit = compute_quantile(typical_levels, weights) + upper_radius
-    if shared.has_biases_above(upper_logit, levels - typical_levels, importances):
-        upper_radius = bias_radius
+    if (comparable_weights := weights * shared.is_comparable).any():
+        upper_logit = compute_quantile(typical_levels, comparable_weights) + upper_radius
+        if shared.has_biases_above(upper_logit, levels - typical_levels, importances):
+            upper_radius = bias_radius
     ratios = shared.compare_scales(scatter)
     site_gains = ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
+    # Whatever the shared images show, no site is stretched beyond the median site's deviation.
+    site_gains = site_gains.clip(max=np.maximum(score_deviation / deviations, 1))
     radii = RADIUS_DEVIATIONS * correlation * deviations / CODES_PER_LOGIT
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
-        gains = sharpening * site_gains
+        gains = np.where(shared.is_comparable, sharpening * site_gains, 1)
         offsets = typical_levels - gains * levels
+    max_shifts = (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * shared.is_comparable
     return Calibration(
         gains * CODES_PER_LOGIT,
         (offsets - MIN_LOGIT) * CODES_PER_LOGIT,
         levels,
         radii,
-        (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * CODES_PER_LOGIT,
+        max_shifts * CODES_PER_LOGIT,
         bias_radius * ratios.clip(min=1),
         upper_radius * ratios.clip(min=1),
         levels - typical_levels,
@@ -152,7 +157,7 @@ def fit_calibration(
         typical_votes,
         importances,
         sharpening,
-        needs_alignment=is_enabled and not is_stretched,
+        needs_alignment=is_enabled and not is_stretched and bool(comparable_weights.any()),
         raw_votes=shared.sampled,
     )
 

@@ -14,8 +14,8 @@ from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.noise_schedule import BASE_VOTE_COUNT, FIRST_RELEASE_PRECISION, MAX_VOTE_COUNT
 from petrel.protocol.parts import WHOLE_SET, Part
 
-ALGORITHM_VERSION = 6
-COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5, 6)
+ALGORITHM_VERSION = 7
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
@@ -25,10 +25,6 @@ MARGIN_PER_NOISE_MULTIPLIER = 4
 """With this many votes beyond twice the budget, honest ones outweigh 2 deviations of the noise."""
 SAFE_MARGIN_PER_NOISE_MULTIPLIER = 6
 """The same for 3 deviations, so that under 1% of the bisections end among the faulty votes."""
-MIN_COVERAGE = 0.75
-"""In a provisional finding, an image counts if it has this share of the most votes on any."""
-MIN_QUORUM_SHARE = 1 / 8
-"""If this share of the sampled images has a cell's quorum, no other image counts."""
 MIN_VOTE_SHARE = 1 / 8
 """A site counts for a finding if it votes on this share of the images that it could score."""
 MIN_IMAGE_SHARE = 1 / 16
@@ -109,15 +105,6 @@ class RoundInputs:
             fault_budgets=self.fault_budgets[columns],
             is_limited=self.is_limited[:, columns],
         )
-
-
-def select_covered_images(
-    vote_counts: NDArray[np.integer], quorum: int, cell_quorum: int
-) -> NDArray[np.bool_]:
-    """Return the images with enough `vote_counts` that faulty sites do not control their center."""
-    is_covered = vote_counts >= min(quorum, MIN_COVERAGE * vote_counts.max())
-    has_quorum = is_covered & (vote_counts >= cell_quorum)
-    return np.asarray(has_quorum if has_quorum.mean() >= MIN_QUORUM_SHARE else is_covered)
 
 
 def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:

@@ -21,6 +21,9 @@ MIN_GROUP_GAP_LOGITS = 2
 """Between the nearest members of the two groups."""
 MIN_PROBABILITY_DIFFERENCE = 0.05
 """Groups that differ only on clear negatives give the same labels."""
+MAX_CONTRADICTION_SHARE = 1 / 4
+"""Groups differ only in their confidence if the images that they put on different sides of 0.5 are
+fewer than this share of their common positives, and of their common negatives."""
 MAX_TYPE_COUNT, MIN_TYPE_SHARE, MIN_TYPE_VOTE_COUNT = 16, 1 / 32, 16
 MIN_TYPE_BIAS_LOGITS = 1.5
 
@@ -39,10 +42,13 @@ def has_opposed_groups(shared: SharedImages, biases: Doubles, fault_budget: int)
     ):
         return False
     codes = np.array([shared.locate_group_medians(part) for part in (order[:size], order[-size:])])
-    codes = codes[:, (codes != NAN_CODE).all(axis=0)]
+    is_shared = (codes != NAN_CODE).all(axis=0)
+    codes = codes[:, is_shared]
     lower, upper = get_decoding_table()[codes].astype(np.float64)
+    if _have_equal_classes(lower > 1 / 2, upper > 1 / 2):
+        return False
     # An image counts as far as even the lower group deems it positive, and the upper one negative.
-    weights = lower * (1 - upper)
+    weights = lower * (1 - upper) * ~shared.is_fallback[is_shared]
     is_opposed = codes[1] - codes[0] > MIN_GROUP_GAP_LOGITS * CODES_PER_LOGIT
     is_opposed &= upper - lower > MIN_PROBABILITY_DIFFERENCE
     return bool(2 * weights[is_opposed].sum() > weights.sum())
@@ -71,6 +77,13 @@ def has_image_type_bias(
     biases = (means[0] - means[1]) / CODES_PER_LOGIT
     site_counts = [(sign * biases > MIN_TYPE_BIAS_LOGITS).sum(axis=0) for sign in (1, -1)]
     return bool(np.max(site_counts) >= _get_min_group_size(fault_budget))
+
+
+def _have_equal_classes(is_first_positive: Mask, is_second_positive: Mask) -> bool:
+    """Return whether two groups separate the same positives [image] from the same negatives."""
+    counts = np.bincount(is_first_positive.astype(np.intp) + is_second_positive, minlength=3)
+    negative_count, contradiction_count, positive_count = counts.tolist()
+    return bool(contradiction_count < MAX_CONTRADICTION_SHARE * min(negative_count, positive_count))
 
 
 def _get_min_group_size(fault_budget: int) -> int:

@@ -12,11 +12,13 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS
-from petrel.aggregation.inputs import select_covered_images
+from petrel.aggregation.coverage import Coverage, supports_level, supports_scale
+from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Doubles, Floats, Mask, build_raw_tables
 from petrel.aggregation.site_rows import (
     compute_voter_medians,
     count_codes,
+    count_selected,
     count_votes,
     multiply_exactly,
 )
@@ -63,25 +65,27 @@ def _select_fallback_images(medians: Integers, has_agreement: Mask, is_covered: 
 
 
 class SharedImages:
-    """One finding's sample, of which only the `is_covered` images count."""
+    """One finding's sample, of which only the images that `coverage.py` selects count."""
 
     def __init__(
-        self, votes: Codes, levels: Floats, weights: NDArray[np.int64], quorum: int
+        self, inputs: RoundInputs, votes: Codes, levels: Floats, weights: NDArray[np.int64]
     ) -> None:
-        """`levels` [site, level] are evenly spaced, and `quorum` is that of a cell."""
+        """`inputs` has one finding, and `levels` [site, level] are evenly spaced."""
         tables = build_raw_tables(levels)
         sampled = SampledVotes(votes, tables, Voters.from_weights(weights))
         medians = sampled.locate_centers(MEDIAN_WINDOW)
         vote_counts = count_votes(votes, weights > 0)
-        self.is_covered = select_covered_images(vote_counts, quorum, quorum)
+        coverage = Coverage.from_vote_counts(
+            inputs, vote_counts, int(np.count_nonzero(weights)), prefers_finding_quorum=False
+        )
+        self.is_covered, self._is_fitted = coverage.is_covered, coverage.is_fitted
         self._agreeing_counts = _count_agreeing_votes(sampled, medians)
         has_agreement = self._agreeing_counts >= MIN_AGREEING_SHARE * vote_counts
         self.is_fallback = _select_fallback_images(medians, has_agreement, self.is_covered)
         self.sampled, self._levels, self._vote_counts = sampled, levels, vote_counts
-        self._has_voted = (votes != NAN_CODE) & self.is_covered
-        # A site without a covered image is compared on all images that it scored.
-        is_isolated = ~self._has_voted.any(axis=1)
-        self._has_voted[is_isolated] = votes[is_isolated] != NAN_CODE
+        self._has_voted = (votes != NAN_CODE) & coverage.is_fitted
+        self.is_comparable = supports_level(count_selected(self._has_voted))
+        """[site]: it shares enough images to be calibrated."""
         self._votes, self._weights = votes * self._has_voted.view(np.uint8), weights
         self._medians = medians.astype(np.float64)
         self._lowest_levels = levels[:, 0].astype(np.float64)
@@ -99,17 +103,19 @@ class SharedImages:
     def locate_group_medians(self, indices: NDArray[np.intp]) -> Integers:
         """Return [image]: the median code of the counted sites with these `indices` among them.
 
-        It is NAN_CODE unless those sites have over a quarter of a covered image's votes.
+        It is NAN_CODE unless those sites have over a quarter of a fitted image's votes.
         """
         weights, rows = np.zeros_like(self._weights), np.flatnonzero(self._weights)[indices]
         weights[rows] = 1
         medians = replace(self.sampled, voters=Voters.from_weights(weights)).medians
         has_votes = 4 * self._has_voted[rows].sum(axis=0) > self._vote_counts
-        return np.where(has_votes & ~self.is_fallback, round_centers(medians), NAN_CODE)
+        return np.where(has_votes, round_centers(medians), NAN_CODE)
 
     def compare_levels(self, importances: Doubles) -> tuple[Doubles, Doubles, Doubles]:
         """Return each site's mean logit, the typical site's mean logit on the same images, and the
         typical site's votes [image] as centers. `importances` [image] are positive integer weights.
+
+        The two means are equal for a site that is not `is_comparable`.
         """
         totals = multiply_exactly(self._has_voted, importances).clip(min=1)
         vote_means = multiply_exactly(self._votes, importances) / totals
@@ -118,25 +124,37 @@ class SharedImages:
         biases = np.rint((levels - MIN_LOGIT) * CENTERS_PER_LOGIT - median_levels)
         typical_votes = self._medians + self._compute_voter_medians(biases)
         typical_levels = self._average_images(typical_votes, importances)
-        return levels, MIN_LOGIT + typical_levels / CENTERS_PER_LOGIT, typical_votes
+        typical_logits = MIN_LOGIT + typical_levels / CENTERS_PER_LOGIT
+        return levels, np.where(self.is_comparable, typical_logits, levels), typical_votes
 
     def compare_scales(self, scatter: float) -> Doubles:
         """Return each site's standard deviation over the typical site's on the same images.
 
-        `scatter` is the typical distance of a vote from the median, in logits.
+        It is 1 if those images do not support a scale. `scatter` is the typical distance of a vote
+        from the median, in logits.
         """
         ones = (~self.is_fallback).astype(np.float64)
-        counts = multiply_exactly(self._has_voted, ones).clip(min=1)
-        histograms = count_codes(self._votes * (~self.is_fallback).view(np.uint8))
-        codes = np.arange(NAN_CODE + 1, dtype=np.int32)
-        means, squares = (np.einsum("ij,j", histograms, codes**power) / counts for power in (1, 2))
-        deviations = self._spacings * np.sqrt((squares - means**2).clip(min=0))
-        deviations = deviations.clip(min=MIN_DEVIATION_LOGITS)
+        counts, deviations = self._measure_deviations(self._is_fitted & ~self.is_fallback)
+        total_deviations = deviations
+        if not self._is_fitted.all():
+            _, total_deviations = self._measure_deviations(~self.is_fallback)
         variances = self._average_images(self._medians**2, ones)
         variances -= self._average_images(self._medians, ones) ** 2
         ratios = RATIO_UNIT * deviations / np.sqrt(variances / CENTERS_PER_LOGIT**2 + scatter**2)
         typical_ratios = self._average_images(self._compute_voter_medians(np.ceil(ratios)), ones)
-        return np.asarray(ratios / typical_ratios.clip(min=1))
+        is_supported = supports_scale(counts, deviations, total_deviations)
+        return np.where(is_supported, ratios / typical_ratios.clip(min=1), 1)
+
+    def _measure_deviations(self, is_selected: Mask) -> tuple[Doubles, Doubles]:
+        """Return [site]: its vote count on the `is_selected` images, and their deviation."""
+        histograms = count_codes(self.sampled.votes | ~is_selected * np.uint8(NAN_CODE))
+        histograms, codes = histograms[:, :NAN_CODE], np.arange(NAN_CODE, dtype=np.int32)
+        counts = histograms.sum(axis=1).astype(np.float64)
+        means, squares = (
+            np.einsum("ij,j", histograms, codes**power) / counts.clip(min=1) for power in (1, 2)
+        )
+        deviations = self._spacings * np.sqrt((squares - means**2).clip(min=0))
+        return counts, deviations.clip(min=MIN_DEVIATION_LOGITS)
 
     def _average_images(self, integers: Doubles, importances: Doubles) -> Doubles:
         """Return [site]: the weighted mean of `integers` [image] over the site's images."""

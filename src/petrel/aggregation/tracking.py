@@ -23,7 +23,8 @@ from petrel.aggregation.calibration import (
 )
 from petrel.aggregation.cell_windows import Radii
 from petrel.aggregation.clipped_sums import Integers, Voters
-from petrel.aggregation.inputs import RoundInputs, select_covered_images
+from petrel.aggregation.coverage import Coverage
+from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import MAX_STEP
@@ -98,7 +99,8 @@ class CalibratedSample:
     centers: Integers
     """[image]: near the noiseless resting points."""
     is_covered: Mask
-    """[image]: has enough votes that faulty sites do not control its center."""
+    """[image]: see `Coverage`."""
+    supports_alignment: bool
     deviation: float
     """The typical distance of a vote from its center, in codes."""
     scatter: float
@@ -129,12 +131,28 @@ class CalibratedSample:
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
         counts = sampled.compute_sums(centers, window).vote_counts
-        [cell_quorum] = inputs.get_cell_quorums([len(sampled.voters.rows)])
-        is_covered = select_covered_images(counts, inputs.trusted_vote_counts[0], cell_quorum)
+        coverage = Coverage.from_vote_counts(
+            inputs, counts, len(sampled.voters.rows), prefers_finding_quorum=True
+        )
+        is_covered, is_alignable = (
+            coverage.is_covered,
+            coverage.supports_common_map(centers, counts),
+        )
         lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
         rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
         scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
-        return cls(inputs, sites, votes, levels, window, centers, is_covered, deviation, scatter)
+        return cls(
+            inputs,
+            sites,
+            votes,
+            levels,
+            window,
+            centers,
+            is_covered,
+            is_alignable,
+            deviation,
+            scatter,
+        )
 
     @cached_property
     def tile(self) -> Tile:
@@ -223,7 +241,11 @@ class CalibratedSample:
             )
             shifts = np.rint((residuals.sums << CENTER_BITS) / residuals.total_weights.clip(min=1))
             centers = windows.move_centers(centers, shifts.astype(np.int32), step)
-        gain, offset, has_level_correction = aligner.fit_map(centers[0], self.is_covered)
+        gain, offset, has_level_correction = (
+            aligner.fit_map(centers[0], self.is_covered)
+            if self.supports_alignment
+            else (1, 0, False)
+        )
         sites = self.sites.copy()
         sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
         shifts = (gain - 1) * sites["pivot_code"] + offset
