@@ -14,11 +14,13 @@ CLASSES = ["none", "mild", "severe"]
 SIDE_LENGTH = 16
 
 
-def write_model(path, nodes, input_shape, output_shape, **initializers):
+def write_model(
+    path, nodes, input_shape, output_shape, input_type=TensorProto.FLOAT, **initializers
+):
     graph = helper.make_graph(
         nodes,
         "test",
-        [helper.make_tensor_value_info("input", TensorProto.FLOAT, input_shape)],
+        [helper.make_tensor_value_info("input", input_type, input_shape)],
         [helper.make_tensor_value_info("output", TensorProto.FLOAT, output_shape)],
         [numpy_helper.from_array(np.float32(value), name) for name, value in initializers.items()],
     )

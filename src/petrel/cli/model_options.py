@@ -126,6 +126,7 @@ def create_builtin_learner(
         from petrel.learner.classifier import FinishedClassifier
         from petrel.learner.head_learner import HeadLearner
         from petrel.learner.labels import read_label_table
+        from petrel.learner.processor_check import check_preprocessing
         from petrel.learner.recipe import has_enough_labels
         from petrel.learner.sources import find_model
         from petrel.learner.validation import select_validation_rows
@@ -140,6 +141,10 @@ def create_builtin_learner(
         with suppress(TransportError, ProblemError):
             classifier.match_outputs(client.get_proxy_set())
         return classifier, mode
+    if state.lineage.checkpoints:
+        source = source.keep_trained_preprocessing(state.lineage.latest.model_description)
+    else:
+        check_preprocessing(source)
     read_labels = functools.partial(
         read_label_table, options.labels_path, options=options.column_options
     )

@@ -11,6 +11,7 @@ from petrel.learner import ModelError
 from petrel.learner.cache import OutputCache
 from petrel.learner.conversion import load_model
 from petrel.learner.outputs import load_all_outputs
+from petrel.learner.processor_check import check_preprocessing
 from petrel.learner.recipe import Matrix
 from petrel.learner.sources import Activation, ModelSource
 from petrel.tables.columns import find_value_name, format_names
@@ -26,6 +27,7 @@ class FinishedClassifier:
         activation: Activation | None = None,
     ) -> None:
         """`output_names` and `activation` override the model's configuration. Raises ModelError."""
+        check_preprocessing(source)
         activation = activation or source.get_default_activation()
         model = load_model(source, cache_directory, activation)
         if activation == "softmax" and model.output_size == 1:

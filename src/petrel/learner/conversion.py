@@ -9,6 +9,7 @@ from typing import BinaryIO
 
 import msgspec
 import onnx
+from msgspec.structs import replace
 
 from petrel.files.directories import create_directory
 from petrel.files.locks import lock_file
@@ -24,9 +25,18 @@ COPY_BLOCK_BYTES = 2**20
 logger = logging.getLogger(__name__)
 
 
+def compute_backbone_digest(source: ModelSource) -> str:
+    """Return the digest that checkpoints store. Its last two parts are those of release 0.5.0."""
+    return _hash_parts(source.weights_sha256, source.preprocessing, None, 1)
+
+
 def compute_model_digest(source: ModelSource, activation: Activation | None = None) -> str:
     """Return the digest of all that determines the output for an image's bytes."""
-    parts = source.weights_sha256, source.preprocessing, activation, DECODING_VERSION
+    parts = compute_backbone_digest(source), source.config_sha256, activation, DECODING_VERSION
+    return _hash_parts(*parts)
+
+
+def _hash_parts(*parts: object) -> str:
     return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()
 
 
@@ -45,7 +55,8 @@ def load_model(
             if not _is_intact(path, checksum_path):
                 logger.info("Converting the model %s into %s.", source.name, directory)
                 content = _convert_model(source, activation, directory / "export")
-                if find_model(source.name) != source:
+                current = replace(find_model(source.name), preprocessing=source.preprocessing)
+                if compute_model_digest(current) != compute_model_digest(source):
                     raise ModelError("its files have changed; restore them, or restart the agent")
                 path.write_bytes(content)
                 checksum_path.write_bytes(hashlib.sha256(content).digest())
@@ -97,13 +108,20 @@ def _convert_model(source: ModelSource, activation: Activation | None, export_pa
 
 def _export_model(source: ModelSource, output_name: str, path: Path) -> onnx.ModelProto:
     size = source.preprocessing.get_input_size()
-    arguments = map(str, [source.weights_path.parent, output_name, *size, path])
-    command = [sys.executable, "-P", "-m", "petrel.learner.torch_export", *arguments]
     try:
-        result = subprocess.run(command, capture_output=True, text=True, errors="replace")
-        if result.returncode:
-            cause = result.stdout.strip() or result.stderr.strip().rpartition("\n")[2]
-            raise ModelError(f"its export to ONNX exited with {result.returncode}: {cause}")
+        run_module(
+            "torch_export", "its export to ONNX", source.weights_path, output_name, *size, path
+        )
         return read_onnx_model(path)
     finally:
         path.unlink(missing_ok=True)
+
+
+def run_module(name: str, description: str, *arguments: object) -> str:
+    """Return its standard output. A process of its own returns the memory of PyTorch's import."""
+    command = [sys.executable, "-P", "-m", f"petrel.learner.{name}", *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    if result.returncode:
+        cause = result.stdout.strip() or result.stderr.strip().rpartition("\n")[2]
+        raise ModelError(f"{description} exited with {result.returncode}: {cause}")
+    return result.stdout

@@ -3,12 +3,15 @@
 The added operators mean the same in every opset from 7 on.
 """
 
+import copy
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 import onnx
+import onnxruntime
 from numpy.typing import NDArray
 from onnx import TensorProto, helper, numpy_helper
 
@@ -30,6 +33,7 @@ PROBABILITIES_NAME = "probabilities"
 SOURCE_PREFIX = "source/"
 BACKBONE_OUTPUT_NAMES = (EMBEDDINGS_NAME, "last_hidden_state")
 ACTIVATION_OPERATORS = {"none": "Identity", "sigmoid": "Sigmoid", "softmax": "Softmax"}
+FLOAT_TYPES = (TensorProto.FLOAT, TensorProto.FLOAT16, TensorProto.BFLOAT16, TensorProto.DOUBLE)
 LUMA_WEIGHTS = (0.299, 0.587, 0.114)
 
 
@@ -69,17 +73,50 @@ def standardize_model(
     inputs = [value for value in graph.input if value.name not in initializer_names]
     if len(inputs) != 1:
         raise ModelError(f"it has {len(inputs)} inputs; expected one, for the images")
-    before = _build_input_graph(inputs[0], preprocessing)
-    after = _build_output_graph(graph.output[output_index], activation)
+    before, is_channel_last = _build_input_graph(inputs[0], preprocessing)
+    output = copy.deepcopy(graph.output[output_index])
+    after = _build_output_graph(output, activation)
     for node in reversed(before.node):
         graph.node.insert(0, node)
     del before.node[:], graph.input[:], graph.output[:], model.metadata_props[:]
     graph.MergeFrom(before)
-    graph.MergeFrom(after)
     model.ir_version = max(model.ir_version, 4)  # Before it, each initializer must be an input.
+    if activation is None and len(output.type.tensor_type.shape.dim) == 4:
+        graph.output.append(output)
+        _check_feature_map(model, is_channel_last)
+        del graph.output[:]
+    graph.MergeFrom(after)
 
 
-def _build_input_graph(target: onnx.ValueInfoProto, preprocessing: Preprocessing) -> Any:
+def _check_feature_map(model: onnx.ModelProto, has_channel_last_input: bool) -> None:
+    """The rows and columns are the two axes whose ratio is nearer to the input's."""
+    *_, height, width = (each.dim_value for each in model.graph.input[0].type.tensor_type.shape.dim)
+    try:
+        batch = np.zeros((1, 3, height, width), np.float32)
+        shape = create_session(model.SerializeToString()).run(None, {INPUT_NAME: batch})[0].shape
+        first_error, last_error = (
+            abs(np.log(shape[axis] * width / (shape[axis + 1] * height))) for axis in (2, 1)
+        )
+    except Exception as error:  # ONNX Runtime's exceptions have no other common base.
+        raise ModelError(f"ONNX Runtime cannot run it: {error}") from error
+    if last_error < first_error or (last_error == first_error and has_channel_last_input):
+        raise ModelError(
+            f"its output has the shape {list(shape)}, with the channels last; expected [batch, "
+            "channel, row, column], or export it with its global pooling"
+        )
+
+
+def create_session(model: Path | bytes) -> Any:
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    options.log_severity_level = 4  # Errors are raised, and need not be logged too.
+    return onnxruntime.InferenceSession(model, options, ["CPUExecutionProvider"])
+
+
+def _build_input_graph(
+    target: onnx.ValueInfoProto, preprocessing: Preprocessing
+) -> tuple[Any, bool]:
+    """Also return whether `target` has its channels last."""
     shape = [max(dimension.dim_value, 0) for dimension in target.type.tensor_type.shape.dim]
     is_channel_last = len(shape) == 4 and shape[1] not in (1, 3) and shape[3] in (1, 3)
     sizes = [shape[index] for index in (0, 3, 1, 2)] if is_channel_last else shape
@@ -88,23 +125,30 @@ def _build_input_graph(target: onnx.ValueInfoProto, preprocessing: Preprocessing
             f"its input has the shape {[size or 'any' for size in shape]}; expected "
             "[1 or any, 1 or 3, height, width], or the channels last"
         )
-    _, channel_count, height, width = sizes
+    batch_size, channel_count, height, width = sizes
     mixing = np.array([LUMA_WEIGHTS]) if channel_count == 1 else np.eye(3)
-    mean, deviation = (
-        mixing @ np.resize(values if preprocessing.do_normalize else identity, 3)
-        for values, identity in [(preprocessing.image_mean, 0), (preprocessing.image_std, 1)]
-    )
-    scale = 255 * (preprocessing.rescale_factor if preprocessing.do_rescale else 1)
+    scale, *statistics = preprocessing.get_normalization()
+    mean, deviation = (mixing @ values for values in statistics)
     kernel = (scale * mixing / deviation[:, None]).astype(np.float32)[..., None, None]
+    bias, element_type = -mean / deviation, target.type.tensor_type.elem_type
+    if element_type not in FLOAT_TYPES:
+        has_levels = np.allclose(scale / deviation, 255) and not mean.any()
+        if element_type != TensorProto.UINT8 or not has_levels:
+            raise ModelError(
+                f"its input has the type {TensorProto.DataType.Name(element_type).lower()}; "
+                "expected a float, or uint8 with do_rescale and do_normalize set to false in a "
+                f"{PREPROCESSOR_NAME} beside it"
+            )
+        bias += 0.5  # The cast truncates.
     builder = GraphBuilder("input")
-    name = builder.add_node("Conv", INPUT_NAME, kernel, (-mean / deviation).astype(np.float32))
+    name = builder.add_node("Conv", INPUT_NAME, kernel, bias.astype(np.float32))
     if is_channel_last:
         name = builder.add_node("Transpose", name, perm=[0, 2, 3, 1])
-    builder.add_node("Cast", name, output=target.name, to=target.type.tensor_type.elem_type)
+    builder.add_node("Cast", name, output=target.name, to=element_type)
     default_width, default_height = preprocessing.get_input_size()
     input_shape = [3, height or default_height, width or default_width]
-    builder.graph.input.append(_describe_tensor(INPUT_NAME, input_shape))
-    return builder.graph
+    builder.graph.input.append(_describe_tensor(INPUT_NAME, input_shape, batch_size))
+    return builder.graph, is_channel_last
 
 
 def _build_output_graph(source: onnx.ValueInfoProto, activation: Activation | None) -> Any:
@@ -170,5 +214,7 @@ def _add_distributions(
     return builder.add_node("Softmax", scores)
 
 
-def _describe_tensor(name: str, shape: Sequence[int | None]) -> onnx.ValueInfoProto:
-    return helper.make_tensor_value_info(name, TensorProto.FLOAT, ["batch", *shape])
+def _describe_tensor(
+    name: str, shape: Sequence[int | None], batch_size: int = 0
+) -> onnx.ValueInfoProto:
+    return helper.make_tensor_value_info(name, TensorProto.FLOAT, [batch_size or "batch", *shape])

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from petrel.learner import ModelError
-from petrel.learner.conversion import compute_model_digest, copy_backbone
+from petrel.learner.conversion import compute_backbone_digest, copy_backbone
 from petrel.learner.graphs import serialize_head
 from petrel.learner.inference import MODEL_FILE_NAME
 from petrel.learner.recipe import Matrix
@@ -37,7 +37,7 @@ class Heads:
 
 
 def save_heads(heads: Heads, directory: Path, source: ModelSource, cache_directory: Path) -> None:
-    backbone_digest = compute_model_digest(source)
+    backbone_digest = compute_backbone_digest(source)
     np.savez(directory / HEADS_FILE_NAME, backbone_digest=backbone_digest, **vars(heads))
     prefix, suffix = serialize_head(heads.deployed_head, heads.findings, heads.label_type)
     with (directory / MODEL_FILE_NAME).open("wb") as file:
@@ -48,7 +48,7 @@ def save_heads(heads: Heads, directory: Path, source: ModelSource, cache_directo
 
 def load_heads(directory: Path, source: ModelSource) -> Heads:
     with np.load(directory / HEADS_FILE_NAME) as arrays:
-        if arrays["backbone_digest"] != compute_model_digest(source):
+        if arrays["backbone_digest"] != compute_backbone_digest(source):
             raise ModelError(
                 f"{directory} was trained with another backbone or preprocessing; pass its "
                 "--model, or start again with another --agent-directory"

@@ -11,16 +11,16 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 import numpy as np
-import onnxruntime
 from numpy.typing import NDArray
 
 from petrel.client.images.files import ImageError, ImageFile
 from petrel.learner import ModelError
-from petrel.learner.graphs import EMBEDDINGS_NAME, INPUT_NAME
+from petrel.learner.graphs import EMBEDDINGS_NAME, INPUT_NAME, create_session
 from petrel.learner.pixels import DecodingError, ImageDecoder, Pixels
 
 MODEL_FILE_NAME = "model.onnx"
 QUEUED_FILES_PER_THREAD = 16
+MAX_RELATIVE_RUN_DIFFERENCE = 1e-3
 
 
 class ModelOutput(NamedTuple):
@@ -40,21 +40,34 @@ class ImageModel:
     def __init__(self, path: Path) -> None:
         """Raises ModelError."""
         self.path = path
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads = 1
-        options.log_severity_level = 4  # Errors are raised, and need not be logged too.
         try:
-            self.session = onnxruntime.InferenceSession(path, options, ["CPUExecutionProvider"])
+            self.session = create_session(path)
             _, _, height, width = self.session.get_inputs()[0].shape
             self.input_size = width, height
             self.is_backbone = self.session.get_outputs()[0].name == EMBEDDINGS_NAME
-            self.output_size = len(self.compute_output(np.zeros((height, width, 3), np.uint8)))
+            noise = np.random.default_rng(0).integers(256, size=(height, width, 3), dtype=np.uint8)
+            first, second = (self._run_session(noise) for _ in range(2))
         except Exception as error:  # ONNX Runtime's exceptions have no other common base.
             raise ModelError(f"ONNX Runtime cannot run {path}: {error}") from error
+        if len(first) != 1:
+            raise ModelError(
+                f"its output for one image has {len(first)} rows; expected one. Export it without "
+                "a squeeze of the batch axis"
+            )
+        tolerance = MAX_RELATIVE_RUN_DIFFERENCE * np.abs(first[np.isfinite(first)]).max(initial=0)
+        if not np.allclose(first, second, rtol=0, atol=tolerance, equal_nan=True):
+            raise ModelError(
+                "two runs on one image give different outputs; export it without dropout or "
+                "random masking"
+            )
+        self.output_size = first.shape[1]
 
     def compute_output(self, pixels: Pixels) -> NDArray[np.float32]:
+        return np.asarray(self._run_session(pixels)[0])
+
+    def _run_session(self, pixels: Pixels) -> NDArray[np.float32]:
         batch = pixels.transpose(2, 0, 1)[None].astype(np.float32, order="C") / 255
-        return np.asarray(self.session.run(None, {INPUT_NAME: batch})[0][0])
+        return np.asarray(self.session.run(None, {INPUT_NAME: batch})[0])
 
 
 def process_files(
