@@ -3,6 +3,7 @@
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 from petrel import Client, NotSavedError
 from petrel.client.errors import ProblemError
@@ -38,11 +39,16 @@ def test_download_only_sites_count_toward_nothing(tmp_path):
         voters = cluster.add_sites([f"voter-{index}" for index in range(4)])
         [reader] = add_download_only_sites(cluster, tmp_path, ["reader"])
         voters += cluster.add_sites([f"voter-{index}" for index in range(4, 8)])
-        expected = operator.get_round(1), operator.list_findings()
+
+        def read_reports():
+            # The cluster's start counts as an outage, which moves the deadline at any moment.
+            return replace(operator.get_round(1), deadline=None), operator.list_findings()
+
+        expected = read_reports()
 
         add_download_only_sites(cluster, tmp_path, [f"reader-{index}" for index in range(40)])
 
-        assert (operator.get_round(1), operator.list_findings()) == expected
+        assert read_reports() == expected
         assert expected[0].enrolled_count == 8 and "reader" not in expected[0].missing_sites
         assert run_command(admin_path, "site", "list").count("download-only") == 41
         with pytest.raises(ProblemError, match="download-only"):
