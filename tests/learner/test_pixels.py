@@ -1,20 +1,25 @@
 """Decoding, checked against constructed images and the test files in pydicom's package."""
 
+import io
 import multiprocessing
 import os
 import signal
+import struct
+import zlib
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pydicom
 import pytest
-from PIL import Image
+from PIL import Image, ImageOps
+from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels import apply_modality_lut, apply_windowing
-from pydicom.uid import JPEG2000Lossless, RLELossless
+from pydicom.uid import ImplicitVRLittleEndian, JPEG2000Lossless, RLELossless
 
 from petrel.learner import pixels as pixels_module
 from petrel.learner.pixels import DecodingError, ImageDecoder, decode_image
+from tests.expected_failures import expect_failure
 from tests.learner.inputs import encode_dicom, encode_image
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -33,10 +38,14 @@ def create_items(**attributes):
     return [item]
 
 
-def create_lookup_table(values, bit_count):
+def create_lookup_table(values, bit_count, first_value=0, dtype="<u2"):
     [item] = items = create_items()
-    item.add_new("LUTDescriptor", "US", [len(values), 0, bit_count])
-    item.add_new("LUTData", "OW", values.astype("<u2").tobytes())
+    item.add_new(
+        "LUTDescriptor",
+        "SS" if first_value < 0 else "US",
+        [len(values) % 2**16, first_value, bit_count],
+    )
+    item.add_new("LUTData", "OW", values.astype(dtype).tobytes())
     return items
 
 
@@ -50,7 +59,67 @@ def encode_rotated_image():
     return encode_image(np.rot90(GRADIENT), "JPEG", quality=100, exif=exif)
 
 
+def save_again(content, **file_meta):
+    dataset, output = pydicom.dcmread(io.BytesIO(content)), io.BytesIO()
+    dataset.file_meta.update(file_meta)
+    dataset.save_as(output, enforce_file_format=True)
+    return output.getvalue()
+
+
+def encode_16_bit_png(channels, *extra_chunks):
+    values = np.dstack(channels).astype(">u2")
+    color_type = {1: 0, 2: 4, 3: 2, 4: 6}[len(channels)]
+    header = struct.pack(">IIBBBBB", *values.shape[1::-1], 16, color_type, 0, 0, 0)
+    data = zlib.compress(b"".join(b"\0" + row.tobytes() for row in values))
+    return b"\x89PNG\r\n\x1a\n" + b"".join(
+        struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk))
+        for chunk in [b"IHDR" + header, *extra_chunks, b"IDAT" + data, b"IEND"]
+    )
+
+
+LEVELS = np.arange(4096) // 16
+OPAQUE = np.full_like(DEEP_GRADIENT, 2**16 - 1)
+ROTATED_EXIF_WITH_TEXT_RESOLUTION = b"Exif\0\0II*\0" + struct.pack(
+    "<IH HHII HHI4s I", 8, 2, 274, 3, 1, 6, 282, 2, 3, b"96", 0
+)
 ENCODERS = {
+    "12-bit RGB PNG": lambda: encode_16_bit_png([DEEP_GRADIENT * 16 + 8] * 3),
+    "12-bit RGBA PNG": lambda: encode_16_bit_png([*[DEEP_GRADIENT * 16 + 8] * 3, OPAQUE]),
+    "12-bit PNG with alpha": lambda: encode_16_bit_png([DEEP_GRADIENT * 16 + 8, OPAQUE]),
+    "16-bit RGB PNG": lambda: encode_16_bit_png([DEEP_GRADIENT * 257] * 3),
+    "PNG whose white is 4,096": lambda: encode_16_bit_png([np.rint(GRADIENT / 255 * 4096)]),
+    "PNG with a large profile": lambda: encode_image(GRADIENT, icc_profile=bytes(2**21)),
+    "irregular EXIF entry": lambda: encode_image(
+        np.rot90(GRADIENT), "JPEG", quality=100, exif=ROTATED_EXIF_WITH_TEXT_RESOLUTION
+    ),
+    "EXIF without a header": lambda: encode_image(
+        GRADIENT, "JPEG", quality=100, exif=b"Exif\0\0" + bytes(16), dpi=(96, 96)
+    ),
+    "VOI LUT of 8 bits": lambda: encode_dicom(
+        DEEP_GRADIENT * 16, VOILUTSequence=create_lookup_table(LEVELS, 8)
+    ),
+    "packed VOI LUT": lambda: encode_dicom(
+        DEEP_GRADIENT * 16, VOILUTSequence=create_lookup_table(LEVELS, 8, dtype="u1")
+    ),
+    "VOI LUT that uses 12 of 16 bits": lambda: encode_dicom(
+        DEEP_GRADIENT * 16 + 8, VOILUTSequence=create_lookup_table(np.arange(4096), 16)
+    ),
+    "negative VOI LUT in Implicit VR": lambda: save_again(
+        encode_dicom(
+            DEEP_GRADIENT * 16,
+            RescaleSlope=1,
+            RescaleIntercept=-1024,
+            VOILUTSequence=create_lookup_table(LEVELS * 257, 16, -1024),
+        ),
+        TransferSyntaxUID=ImplicitVRLittleEndian,
+    ),
+    "signed modality LUT": lambda: encode_dicom(
+        (GRADIENT.astype(int) * 257 - 2**15).astype(np.int16),
+        ModalityLUTSequence=create_lookup_table(np.arange(2**16), 16, -(2**15)),
+    ),
+    "rescaled 8-bit DICOM": lambda: encode_dicom(
+        255 - GRADIENT, RescaleSlope=-1, RescaleIntercept=255
+    ),
     "8-bit PNG": lambda: encode_image(GRADIENT),
     "RGBA PNG": lambda: encode_image(np.dstack([GRADIENT] * 4)),
     "16-bit PNG": lambda: encode_image(DEEP_GRADIENT * 257),
@@ -97,6 +166,47 @@ ENCODERS = {
 def test_each_encoding_of_an_image_gives_the_same_pixels(name):
     pixels = decode_image(ENCODERS[name](), SIZE).astype(int)
     assert np.abs(pixels - GRADIENT[..., None]).max() <= 1
+
+
+@pytest.mark.parametrize("orientation", range(1, 9))
+def test_orientation_equals_that_of_pillow(orientation):
+    (exif := Image.Exif())[274] = orientation
+    content = encode_image(np.arange(9, dtype=np.uint8).reshape(3, 3), exif=exif)
+    expected = ImageOps.exif_transpose(Image.open(io.BytesIO(content)))
+    assert np.array_equal(decode_image(content, (3, 3))[..., 0], expected)
+
+
+@pytest.mark.parametrize(
+    ("factor", "chunks"),
+    [
+        (16, [b"sBIT\x0c"]),
+        (257, [b"sBIT\x0c"]),
+        pytest.param(16, [], marks=expect_failure("nothing states the file's bit count")),
+    ],
+)
+def test_dark_16_bit_png_stays_dark(factor, chunks):
+    content = encode_16_bit_png([DEEP_GRADIENT // 4 * factor], *chunks)
+    assert np.abs(decode_image(content, SIZE)[..., 0].astype(int) - GRADIENT // 4).max() <= 1
+
+
+def test_truncated_jpeg_stream_and_shifted_bits_are_refused():
+    dataset, output = pydicom.dcmread(PYDICOM_FILES / "JPGExtended.dcm"), io.BytesIO()
+    [frame] = generate_frames(dataset.PixelData, number_of_frames=1)
+    dataset.PixelData = encapsulate([frame[: len(frame) // 2]])
+    dataset.save_as(output)
+    for content in (output.getvalue(), encode_dicom(DEEP_GRADIENT * 256, BitsStored=12)):
+        with pytest.raises(DecodingError, match=r"truncated|High Bit is 15"):
+            decode_image(content, SIZE)
+
+
+def test_range_of_padding_is_outside_the_range_of_an_image():
+    stored = GRADIENT.astype(np.int16)
+    stored[0] = np.arange(-2000, -1744)
+    dataset, output = pydicom.dcmread(io.BytesIO(encode_dicom(stored))), io.BytesIO()
+    dataset.add_new("PixelPaddingValue", "SS", -2000)
+    dataset.add_new("PixelPaddingRangeLimit", "SS", -1700)
+    dataset.save_as(output)
+    assert np.array_equal(decode_image(output.getvalue(), SIZE)[1:, :, 0], GRADIENT[1:])
 
 
 def test_padding_is_outside_the_range_of_an_image_without_a_window():

@@ -10,16 +10,27 @@ from multiprocessing.process import BaseProcess
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image, ImageOps, UnidentifiedImageError
+from PIL import ExifTags, Image, UnidentifiedImageError
 
+from petrel.learner import png
 from petrel.learner.dicom import render_dicom
 
-DECODING_VERSION = 1
-"""Part of each model's digest. Increment it if an image decodes to other pixels than before."""
-PILLOW_MAGICS = (b"\x89PNG\r\n\x1a\n", b"\xff\xd8\xff")
+DECODING_VERSION = 2
+"""Part of the cache's key. Increment it if an image decodes to other pixels than before."""
+PILLOW_MAGICS = (png.SIGNATURE, b"\xff\xd8\xff")
 REDUCING_GAP = 2
 """An image is first reduced by an integer factor, which is fast, to this multiple of its target."""
 DICOM_TIMEOUT_SECONDS = 120
+TRANSPOSITIONS: dict[object, Image.Transpose] = {
+    2: Image.Transpose.FLIP_LEFT_RIGHT,
+    3: Image.Transpose.ROTATE_180,
+    4: Image.Transpose.FLIP_TOP_BOTTOM,
+    5: Image.Transpose.TRANSPOSE,
+    6: Image.Transpose.ROTATE_270,
+    7: Image.Transpose.TRANSVERSE,
+    8: Image.Transpose.ROTATE_90,
+}
+"""By EXIF orientation. `ImageOps.exif_transpose` also rewrites the block, which can fail."""
 
 Pixels = NDArray[np.uint8]
 """[height, width, 3]."""
@@ -43,18 +54,23 @@ def decode_image(content: bytes, size: Size) -> Pixels:
 
 
 def _open_image(content: bytes, size: Size) -> Image.Image:
+    chunks = png.split_chunks(content) if content.startswith(png.SIGNATURE) else []
+    content = png.join_image_chunks(chunks) if chunks else content
+    image: Image.Image
     try:
         image = Image.open(io.BytesIO(content), formats=["PNG", "JPEG"])
     except UnidentifiedImageError:
         raise ValueError("the PNG or JPEG header is damaged") from None
     image.draft(None, (REDUCING_GAP * max(size),) * 2)
-    ImageOps.exif_transpose(image, in_place=True)
-    if not image.mode.startswith("I"):
-        return image if image.mode in ("L", "RGB") else image.convert("RGBA").convert("RGB")
-    # Exports from DICOM store 10 to 14 bits in a 16-bit PNG without scaling them.
-    values = np.asarray(image)
-    bit_count = max(int(values.max()).bit_length(), 8)
-    return _quantize_image(values / np.float32(2**bit_count - 1))
+    image.load()
+    transposition = None
+    with suppress(Exception):  # A viewer ignores an invalid block too.
+        transposition = TRANSPOSITIONS.get(image.getexif().get(ExifTags.Base.Orientation))
+    if chunks and png.has_16_bit_samples(content):
+        image = _quantize_image(png.read_intensities(image, content, chunks))
+    elif image.mode not in ("L", "RGB"):
+        image = image.convert("RGBA").convert("RGB")
+    return image if transposition is None else image.transpose(transposition)
 
 
 def _quantize_image(intensities: NDArray[np.floating]) -> Image.Image:
