@@ -14,6 +14,7 @@ pytestmark = pytest.mark.slow
 
 NUMBERS = [f"{index:04d}" for index in range(1, 21)]
 IMAGE_IDS = [*OLD_IDS, *NUMBERS, "100000", "77", "caf\u00e9.png", "a/b/scan.png", "flat.png"]
+IMAGE_IDS += ["0071.png", "1200000", "123456789012"]
 
 
 def update_proxy_set(network, image_ids, is_preview=False):
@@ -56,13 +57,12 @@ def test_table_without_leading_zeros_is_refused_with_examples(network, tmp_path)
         ("a/b/scan.png", "b/scan.png"),
         ("a/b/scan.png", "scan"),
         ("a/b/scan.png", "/data/a/b/scan.dcm"),
-        ("flat.png", "./flat.png"),
         ("flat.png", "flat.JPG"),
     ],
 )
 def test_each_spelling_that_the_reader_matches_is_refused(network, original, respelled):
     [row_index] = ImageIndex(join_image_ids(IMAGE_IDS)).find_rows(pa.array([respelled.strip()]))
-    assert IMAGE_IDS[row_index] == original
+    assert row_index == IMAGE_IDS.index(original)
     image_ids = [respelled if each == original else each for each in IMAGE_IDS]
 
     with pytest.raises(ApiError, match="1 of the added image IDs") as refusal:
@@ -75,6 +75,24 @@ def test_each_spelling_that_the_reader_matches_is_refused(network, original, res
 def test_withdrawn_or_kept_image_is_not_added_in_another_spelling(network, added_id):
     with pytest.raises(ApiError, match="other spellings"):
         update_proxy_set(network, [*IMAGE_IDS, added_id])
+
+
+@pytest.mark.parametrize(
+    ("original", "respelled"),
+    [
+        ("flat.png", "./flat.png"),
+        ("0071.png", "71"),
+        ("0071.png", "71.0"),
+        ("1200000", "1.2e+06"),
+        ("1200000", "1,20E+06"),
+        ("123456789012", "1.23457E+11"),
+    ],
+)
+def test_spelling_that_the_reader_does_not_match_withdraws_no_image(network, original, respelled):
+    image_ids = [respelled if each == original else each for each in IMAGE_IDS]
+    with pytest.raises(ApiError, match="1 of the added image IDs") as refusal:
+        update_proxy_set(network, image_ids, is_preview=True)
+    assert f"{respelled!r} for {original!r}" in str(refusal.value)
 
 
 def test_different_files_may_share_a_name(network):

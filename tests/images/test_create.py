@@ -86,7 +86,39 @@ def test_repetition_reads_only_changed_shards_and_equals_a_new_run(
     expected_rows = [*first["images"], *second["images"], *last["images"][1:]]
     assert sorted(read_ids) == [row[0] for row in expected_rows]
     create_set(source, tmp_path / "new")
-    assert read_files(output) == read_files(tmp_path / "new") | {"own.tar": b""}
+    files, expected = read_files(output), read_files(tmp_path / "new") | {"own.tar": b""}
+    for each in (files, expected):
+        each["proxy-set.csv"] = sorted(each["proxy-set.csv"].splitlines())
+    assert files == expected
+
+
+def test_repetition_keeps_each_image_in_its_row(source, output):
+    def pack_image_ids():
+        create_set(source, output)
+        return read_proxy_table(
+            output / "proxy-set.csv", ColumnOptions(), allow_irregular_ids=True
+        )[0]
+
+    expected = pack_image_ids()
+    for name in ("a.png", "b.png"):
+        write_png(source / name)
+    (source / expected[5]).unlink()
+    expected = [*expected[:5], "a.png", *expected[6:], "b.png"]
+    assert pack_image_ids() == pack_image_ids() == expected
+    (source / expected[9]).unlink()
+    assert pack_image_ids() == [*expected[:9], "b.png", *expected[10:-1]]
+    (output / "proxy-set.csv").write_text("image_id;Edema\na.png;\n")
+    assert "its rows cannot be kept" in create_set(source, output, exit_code=1)
+
+
+def test_recycle_bins_and_thumbnails_are_named_and_not_packed(source, output):
+    expected = read_files(source).keys()
+    directories = ["#recycle/", "$Recycle.Bin/", "ward-0/@eaDir/"]
+    for directory in directories:
+        write_png(source / directory / "deleted" / "scan.png")
+    message = create_set(source, output)
+    assert all(repr(directory) in message for directory in directories)
+    assert {row[0] for shard in read_index(output)["shards"] for row in shard["images"]} == expected
 
 
 def test_mixed_modalities_are_refused_unless_each_is_named(source, output):

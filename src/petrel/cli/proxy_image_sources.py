@@ -51,7 +51,8 @@ def create(
     """Pack PNG, JPEG and DICOM files for a static server, offline. For operators.
 
     The image IDs are the relative paths. The files are packed unchanged, so they must already be
-    de-identified. A repetition continues an interrupted run, and rewrites only changed shards.
+    de-identified. A repetition continues an interrupted run, rewrites only changed shards, and
+    keeps each image in its row.
     """
     click.echo(f"Listing {image_directory}.", err=True)
     on_progress = ProgressPrinter("Packed", "images")
@@ -60,7 +61,9 @@ def create(
         print_json(report)
         return
     if skipped_names := list(map(repr, report.skipped_files)):
-        click.echo(f"Skipped files that are not images:{format_listing(skipped_names)}", err=True)
+        click.echo(
+            f"Skipped other files and system directories:{format_listing(skipped_names)}", err=True
+        )
     click.echo(
         f"Packed {report.image_count:,} images of {report.byte_count:,} bytes. Pass "
         f"{output_directory / TABLE_FILE_NAME} to `petrel cluster init --proxy-set` or `petrel "

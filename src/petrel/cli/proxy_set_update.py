@@ -107,6 +107,11 @@ def _describe_change(change: ProxySetChange, verb: str) -> str:
         "Each site abstains on what is new until it uploads on the new set.",
         "From now on, sites that use arrays must name their set with --proxy-set-id.",
     ]
+    if change.moved_image_count > change.withdrawn_image_count and change.new_range_image_count:
+        lines.append(
+            "To expose fewer range images, keep each image in its row of the earlier set. An "
+            "update with the earlier table undoes this one until the next round opens."
+        )
     if change.added_findings:
         lines.append(
             f"An added finding needs scores on at least {SAFE_VOTE_SHARE:.0%} of all images."

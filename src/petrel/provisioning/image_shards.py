@@ -7,6 +7,7 @@
 A hash of the image IDs selects the shards' boundaries, so a change leaves other shards as they are.
 """
 
+import csv
 import hashlib
 import io
 import os
@@ -56,7 +57,7 @@ PLAIN_MEMBER_NAME = re.compile(r"(?!__)((?:.*/)?[^./]*[^./%])\.[a-z]+")
 
 
 class PackingReport(Struct, frozen=True):
-    """`id` is the proxy set's. `skipped_files` are not PNG, JPEG or DICOM images."""
+    """`id` is the proxy set's. `skipped_files` are other files, and system directories."""
 
     id: str
     image_count: int
@@ -92,12 +93,13 @@ def pack_images(
     packer = _Packer(image_directory, output_directory, allowed_modalities)
     try:
         sources, skipped_files = _list_sources(image_directory)
-        id_file = join_image_ids(source.image_id for source in sources)
-        proxy_set = ProxySet(
-            compute_proxy_set_id(id_file, findings), len(sources), list(findings), id_file
-        )
         packer.claim_directory()
         with lock_file(packer.records_path / "lock", timeout_seconds=1):
+            previous_ids = _read_previous_ids(output_directory / TABLE_FILE_NAME)
+            id_file = join_image_ids(assign_rows([each.image_id for each in sources], previous_ids))
+            proxy_set = ProxySet(
+                compute_proxy_set_id(id_file, findings), len(sources), list(findings), id_file
+            )
             shards = packer.write_directory(sources, proxy_set.build_template(), on_progress)
     except (OSError, LockTimeoutError) as error:
         raise ImageError(f"cannot pack the images: {error}") from error
@@ -105,6 +107,35 @@ def pack_images(
     return PackingReport(
         proxy_set.id, len(sources), byte_count, len(shards), modalities, skipped_files
     )
+
+
+def assign_rows(image_ids: list[str], previous_ids: list[str]) -> list[str]:
+    """Order `image_ids` so that few leave their row: a moved image can become a range image.
+
+    The rows of withdrawn images go to added images, and to those beyond the new end.
+    """
+    unassigned_ids = dict.fromkeys(image_ids, True)
+    rows = [
+        each if unassigned_ids.pop(each, False) else None for each in previous_ids[: len(image_ids)]
+    ]
+    remaining_ids = iter(unassigned_ids)
+    return [each or next(remaining_ids) for each in rows] + list(remaining_ids)
+
+
+def _read_previous_ids(path: Path) -> list[str]:
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as file:
+            cells = [row[0] for row in csv.reader(file) if row]
+    except FileNotFoundError:
+        return []
+    except (csv.Error, UnicodeError):
+        cells = []
+    if cells[:1] != ["image_id"]:
+        raise ImageError(
+            f"{path} is not the CSV file that this command wrote, so its rows cannot be kept; "
+            f"replace it with `petrel proxy-set export --newest --output {path}`, or delete it"
+        )
+    return cells[1:]
 
 
 def _list_sources(directory: Path) -> tuple[list[_SourceFile], list[str]]:

@@ -1,5 +1,6 @@
 """Matching image IDs, also in the other spellings that tools give them."""
 
+from bisect import bisect_left
 from decimal import Decimal
 from functools import partial
 from typing import Any
@@ -57,7 +58,10 @@ def match_respelled_ids(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
 
 
 def match_moved_paths(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
-    """Like `match_respelled_ids`, for another extension, or added or removed parent directories."""
+    """Like `match_respelled_ids`, for another extension, or added or removed parent directories.
+
+    Without its extension, a file name may also have become a number.
+    """
     image_ids, candidates = map(pc.utf8_trim_whitespace, (image_ids, candidates))
     depths, candidate_depths = map(_count_directories, (image_ids, candidates))
     indices = np.full(len(image_ids), UNKNOWN_ROW, np.int32)
@@ -70,11 +74,40 @@ def match_moved_paths(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
             rows, candidate_rows = np.flatnonzero(is_selected), np.flatnonzero(is_candidate)
             if len(rows) and len(candidate_rows):
                 found = _find_indices(
-                    _shorten_paths(image_ids.take(rows), depth),
-                    _shorten_paths(candidates.take(candidate_rows), depth),
+                    _canonicalize_stems(_shorten_paths(image_ids.take(rows), depth)),
+                    _canonicalize_stems(_shorten_paths(candidates.take(candidate_rows), depth)),
                 )
                 indices[rows[found >= 0]] = candidate_rows[found[found >= 0]]
     return indices
+
+
+def match_rounded_numbers(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
+    """Like `match_respelled_ids`, for a number in exponent form, which may have lost digits."""
+    indices = np.full(len(image_ids), UNKNOWN_ROW, np.int32)
+    rows, numbers = _find_numbers(image_ids, r"^[1-9]([.,]\d{1,17})?e\+\d{1,3}$")
+    if not len(rows):
+        return indices
+    stems = _shorten_paths(pc.utf8_trim_whitespace(candidates), 0)
+    candidate_rows, candidate_numbers = _find_numbers(stems, r"^\d+([.,]\d+)?(e\+?\d{1,3})?$")
+    if not len(candidate_rows):
+        return indices
+    order = sorted(range(len(candidate_numbers)), key=candidate_numbers.__getitem__)
+    for row, number in zip(rows, numbers, strict=True):
+        max_error = Decimal("0.5").scaleb(number.as_tuple().exponent)  # type: ignore[arg-type]
+        index = bisect_left(order, number - max_error, key=candidate_numbers.__getitem__)
+        if index < len(order) and candidate_numbers[order[index]] <= number + max_error:
+            indices[row] = candidate_rows[order[index]]
+    return indices
+
+
+def _find_numbers(image_ids: Any, pattern: str) -> tuple[NDArray[np.intp], list[Decimal]]:
+    cells = pc.utf8_lower(pc.utf8_trim_whitespace(image_ids))
+    rows = np.flatnonzero(np.asarray(pc.match_substring_regex(cells, pattern)))
+    return rows, [Decimal(cell.replace(",", ".")) for cell in cells.take(rows).to_pylist()]
+
+
+def _canonicalize_stems(paths: Any) -> Any:
+    return pc.replace_substring_regex(paths, r"(^|/)0*(\d+)([.,]0)?$", r"\1\2")
 
 
 def _fold_case(image_ids: Any) -> Any:

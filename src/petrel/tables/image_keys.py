@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.proxy_set import MAX_IMAGE_COUNT, MAX_IMAGE_ID_BYTES, Indices
-from petrel.tables.image_index import match_moved_paths, match_respelled_ids
+from petrel.tables.image_index import match_moved_paths, match_respelled_ids, match_rounded_numbers
 
 MAX_EXAMPLE_COUNT = 3
 MIN_BATCH_ID_COUNT = 2**16
@@ -54,11 +54,15 @@ class ImageKeyAssigner:
         """Return the added rows that respell an ID of an earlier set, and a few examples.
 
         The last two masks select from `image_id_file`. Two files of one set can share a stem, so
-        another directory or extension counts only if the earlier image is withdrawn.
+        another directory, extension or rounding counts only if the earlier image is withdrawn.
         """
         rows, earlier_ids = np.flatnonzero(is_added), _split_lines(image_id_file)
         added_ids, earlier_rows = self._image_ids.take(rows), np.full(len(rows), -1)
-        for match_ids, mask in [(match_moved_paths, is_withdrawn), (match_respelled_ids, was_used)]:
+        for match_ids, mask in [
+            (match_rounded_numbers, is_withdrawn),
+            (match_moved_paths, is_withdrawn),
+            (match_respelled_ids, was_used),
+        ]:
             candidates, step = np.flatnonzero(mask), max(len(rows), MIN_BATCH_ID_COUNT)
             for start in range(0, len(candidates), step):
                 batch = candidates[start : start + step]

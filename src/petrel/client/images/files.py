@@ -5,6 +5,7 @@ import os
 import re
 import sys
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -12,6 +13,12 @@ from msgspec import Struct
 from petrel.protocol.errors import PetrelError
 
 IMAGE_SUFFIXES = (".png", ".jpg", ".jpeg", ".dcm", ".dicom")
+SYSTEM_DIRECTORY_NAMES = {
+    *("#recycle", "$recycle.bin", "@recycle", "recycler", "recycled", "network trash folder"),
+    *("#snapshot", "~snapshot", "@recently-snapshot", "@sharesnap", "system volume information"),
+    *("@eadir", "@__thumb", "@transcode", "__macosx", "lost+found", "dfsrprivate"),
+}
+"""File servers and operating systems keep deleted files, snapshots and thumbnails in these."""
 DICOM_PREAMBLE_BYTES = 128
 DICOM_MAGIC = b"DICM"
 MAX_LISTED_ERROR_COUNT = 20
@@ -52,11 +59,28 @@ class ImageFile(Struct, frozen=True, gc=False):
 
 def list_image_ids(directory: Path) -> list[str]:
     """Return the sorted relative paths of the PNG, JPEG and DICOM files. Raises ImageError."""
-    return sorted(name for name, entry in walk_files(directory) if is_image_file(entry))
+    return classify_files(directory)[0]
+
+
+def classify_files(directory: Path) -> tuple[list[str], list[str]]:
+    """Return the sorted relative paths of the images, and of all else. Raises ImageError.
+
+    A file that cannot be opened counts as an image, so that its reader reports the cause.
+    """
+    image_ids, skipped_names = list[str](), list[str]()
+    for name, entry in walk_files(directory):
+        is_image = True
+        with suppress(ImageError):
+            is_image = is_image_file(entry)
+        (image_ids if is_image else skipped_names).append(name)
+    return sorted(image_ids), sorted(skipped_names)
 
 
 def walk_files(directory: Path) -> Iterator[tuple[str, os.DirEntry[str]]]:
-    """Yield each file that is not hidden, with its relative path. Raises ImageError."""
+    """Yield each file that is not hidden, with its relative path. Raises ImageError.
+
+    A system directory is yielded instead of its files, with a final slash.
+    """
     pending: list[tuple[Path, str, tuple[Path, ...]]] = [(directory, "", ())]
     try:
         while pending:
@@ -68,7 +92,9 @@ def walk_files(directory: Path) -> Iterator[tuple[str, os.DirEntry[str]]]:
                     if entry.name.startswith("."):
                         continue
                     name = prefix + entry.name
-                    if entry.is_dir():
+                    if entry.is_dir() and entry.name.lower() in SYSTEM_DIRECTORY_NAMES:
+                        yield f"{name}/", entry
+                    elif entry.is_dir():
                         pending.append((Path(entry.path), f"{name}/", (*ancestors, resolved)))
                     elif entry.is_file() or entry.is_symlink():
                         yield name, entry
@@ -78,6 +104,8 @@ def walk_files(directory: Path) -> Iterator[tuple[str, os.DirEntry[str]]]:
 
 def is_image_file(entry: os.DirEntry[str]) -> bool:
     """Archives export DICOM files without a suffix, or named by a UID. Raises ImageError."""
+    if entry.is_dir():
+        return False
     if entry.name.lower().endswith(IMAGE_SUFFIXES):
         return True
     try:
