@@ -39,6 +39,8 @@ def test_sites_of_each_kind_get_from_image_files_to_a_deployed_model(tmp_path):
     short_table = write_table(tmp_path / "private" / "short.csv", header, rows[:4])
     test_names, test_labels = write_images(tmp_path / "test", 150, 2, SUFFIXES)
     (tmp_path / "test" / "=damaged.dcm").write_text("not an image")
+    (tmp_path / "test" / "IM0001").touch()
+    (tmp_path / "test" / "IM0002").symlink_to("offline")
     backbone = write_backbone(tmp_path / "backbone.onnx")
 
     def compute_test_aurocs(model_path):
@@ -48,7 +50,8 @@ def test_sites_of_each_kind_get_from_image_files_to_a_deployed_model(tmp_path):
         assert "=damaged.dcm: the format is not PNG, JPEG or DICOM" in result.stderr
         scores = pd.read_csv(output, index_col="path")
         assert list(scores.columns) == FINDINGS
-        assert scores.loc["./=damaged.dcm"].isna().all()
+        assert scores.loc[["./=damaged.dcm", "IM0002"]].isna().all(axis=None)
+        assert "IM0001" in result.stderr
         columns = zip(scores.loc[test_names].to_numpy().T, test_labels.T, strict=True)
         return np.array([compute_ranking_scores(*each)[0] for each in columns])
 

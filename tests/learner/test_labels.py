@@ -70,6 +70,13 @@ def test_unused_column_is_reported_if_none_identifies_the_patient(read_labels):
     assert read_labels(text, columns={"Fallnummer": "patient_id"}).patient_ids == ["17"]
 
 
+def test_paths_may_lack_their_extension_if_one_file_fits(read_labels, tmp_path):
+    assert read_labels("path,Edema\na,1\n").paths == [str(tmp_path / "a.png")]
+    (tmp_path / "a.JPG").touch()
+    with pytest.raises(TableError, match="add each path's extension"):
+        read_labels("path,Edema\na,1\n")
+
+
 def test_misspelt_finding_is_reported_until_it_is_mapped(read_labels):
     text = "path,Oedema,Mass\na.png,1,0\n"
     assert "unmapped columns 'Oedema'" in read_labels(text).unmapped_column_problem

@@ -8,7 +8,7 @@ import click
 from petrel.cli.client_support import ProgressPrinter
 from petrel.cli.options import json_option, print_json
 from petrel.cli.paths import LocalPath, write_output_file
-from petrel.client.images.files import ImageFile, list_image_ids
+from petrel.client.images.files import ImageFile, classify_files, format_listing
 from petrel.learner import require_learner_extra
 
 
@@ -33,7 +33,13 @@ def predict(best_directory: Path, image_directory: Path, output_path: Path, as_j
         from petrel.learner.scoring import load_exported_model, write_score_table
 
     model, findings = load_exported_model(best_directory)
-    image_ids = list_image_ids(image_directory)
+    image_ids, skipped_names = classify_files(image_directory)
+    if skipped_names:
+        click.echo(
+            "Warning: skipping files that have neither an image's suffix nor DICOM's preamble:"
+            + format_listing(list(map(repr, skipped_names))),
+            err=True,
+        )
     files = [ImageFile(each, os.fspath(image_directory / each)) for each in image_ids]
     print_progress, errors = ProgressPrinter("Scored", "images"), []
     with write_output_file(output_path) as output:

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.client.images.files import IMAGE_SUFFIXES
 from petrel.protocol.names import normalize_name
 from petrel.tables.class_labels import (
     CLASS_COLUMN_NAMES,
@@ -77,13 +78,25 @@ def read_label_table(
     # A table that was written on Windows has backslashes.
     paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]
     if not any(map(os.path.exists, paths)):
+        with prefix_errors(path):
+            paths = list(map(_add_image_suffix, paths))
+    if not any(map(os.path.exists, paths)):
         raise TableError(
             f"{path}: none of its images exists, such as {paths[0]!r}; a relative path starts at "
-            "the table's directory"
+            "the table's directory, and --id-column selects another column of paths"
         )
     return LabelTable(
         paths, patient_ids or cells, labels, problem, known_ids or cells, patient_problem
     )
+
+
+def _add_image_suffix(path: str) -> str:
+    suffixes = (*IMAGE_SUFFIXES, *map(str.upper, IMAGE_SUFFIXES))
+    paths = [path + suffix for suffix in suffixes if os.path.isfile(path + suffix)]  # noqa: PTH113
+    # On a file system that ignores letter case, two of them are one file.
+    if others := [each for each in paths[1:] if not Path(each).samefile(paths[0])]:
+        raise TableError(f"both {paths[0]!r} and {others[0]!r} exist; add each path's extension")
+    return paths[0] if paths else path
 
 
 def _refuse_missing_path_column(table: SourceTable, candidates: list[int]) -> int:
