@@ -1,5 +1,7 @@
 # Rotating the upload salt, and retries whose body has changed
 
+[A later fix](bugs/new-scores-got-an-old-receipt.md) compares with the earliest encodings again.
+
 [An independent check](independent-check-0.5-sdk.md) moved the rotating salt to its own field, and removed the exception for tokens from before format 5.
 
 ## Problem

@@ -239,6 +239,21 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
     assert run_json_command(credentials, "upload", path)["proxy_set"] == receipt.proxy_set
 
 
+def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(tmp_path, cleanup):
+    network = start_network(tmp_path, cleanup, 1)
+    client = cleanup.enter_context(network.create_client(VOTER_COUNT))
+    whole_set = client.get_proxy_set()
+    first_scores = create_scores(whole_set.image_ids, 0)
+    with pytest.raises(SystemExit):
+        client.upload_predictions(first_scores, on_receipt=sys.exit)
+    network.publish_round()
+
+    rows, scores = whole_set.get_row_indices(client.get_round_image_ids()), first_scores.copy()
+    scores[rows] = create_scores(whole_set.image_ids, 1)[rows]
+    assert client.upload_predictions(scores).round == 2
+    assert client.upload_predictions(first_scores).round == 1
+
+
 def test_parts_continue_through_operator_procedures_and_a_node_kill(tmp_path, cleanup):
     network = start_network(tmp_path, cleanup, 3)
     cluster, run_operator_command = network.cluster, network.run_operator_command

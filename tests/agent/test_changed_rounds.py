@@ -23,6 +23,17 @@ def predict_once(self, proxy_set):
     return predict_scores(self, proxy_set)
 RecordingLearner.predict = predict_once
 """
+FIXED_MODEL_WITH_ONE_KILL = """
+from petrel import Client
+upload_predictions = Client.upload_predictions
+def upload_until_kill(self, *arguments, **options):
+    on_receipt = lambda _: RecordingLearner()._enter_method("receipt")
+    return upload_predictions(self, *arguments, **options, on_receipt=on_receipt)
+def predict_fixed_scores(self, proxy_set):
+    self._enter_method("predict")
+    return np.random.default_rng(0).random(proxy_set.shape)
+Client.upload_predictions, RecordingLearner.predict = upload_until_kill, predict_fixed_scores
+"""
 
 pytestmark = pytest.mark.slow
 
@@ -51,6 +62,19 @@ def test_retracted_model_does_not_vote_in_the_round_after_the_retraction(ordered
 
     wait_for_uploads(ordered.network, [site])
     assert site.list_predictions()[-1]["versions"] == []
+
+
+def test_receipt_of_an_earlier_round_does_not_discard_the_predictions(ordered, site):
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(FIXED_MODEL_WITH_ONE_KILL)
+    (site.directory / "kill-receipt").touch()
+    site.start_agent("--predict-only")
+    assert site.process.wait(120) == -signal.SIGKILL
+    ordered.network.publish_round()
+
+    site.start_agent("--predict-only")
+    assert wait_for_uploads(ordered.network, [site]) == 2
+    assert len(site.list_predictions()) == 2
 
 
 def lose_first_receipts(ordered):

@@ -136,3 +136,11 @@ def test_record_without_its_salt_is_matched_exactly_after_a_rotation(ordered):
     upload.call_client("get_latest_teacher")
     assert upload.upload_scores(SCORES / 2).round == upload.round + 1
     assert upload.upload_scores().round == upload.round
+
+
+def test_new_predictions_are_sent_after_an_unresolved_upload_in_an_earlier_encoding(ordered):
+    upload = InterruptedUpload(ordered, has_earlier_encoding=True)
+    assert upload.forward_chunk() == 201
+    ordered.network.publish_round()
+    assert upload.upload_scores(SCORES / 2).round == upload.round + 1
+    assert upload.upload_scores().round == upload.round

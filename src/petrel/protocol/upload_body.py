@@ -9,6 +9,7 @@
 """
 
 import io
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -95,7 +96,10 @@ def build_codes_body(codes: Codes) -> bytes:
 
 
 def build_votes_body(
-    probabilities: Probabilities, rounding_phase: int = 0, salt: bytes = b""
+    probabilities: Probabilities,
+    rounding_phase: int = 0,
+    salt: bytes = b"",
+    encode_block: Callable[[Probabilities, int], votes.Rows] = votes.encode_block,
 ) -> bytes:
     """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
     is_contained = ~votes.find_abstained_rows(probabilities)
@@ -103,7 +107,7 @@ def build_votes_body(
     step = votes.get_block_image_count(*probabilities.shape[::-1])
     for start in range(0, probabilities.shape[1], step):
         block = probabilities[is_contained, start : start + step]
-        parts.append(votes.encode_block(block, rounding_phase).T.tobytes())
+        parts.append(encode_block(block, rounding_phase).T.tobytes())
     return b"".join(parts)
 
 

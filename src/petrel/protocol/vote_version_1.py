@@ -1,6 +1,7 @@
 """The decoder for the stored uploads of rounds that releases 0.2.0 to 0.4.0 opened.
 
-Nothing writes these rows, and nodes refuse them in an upload (journal/vote-version-1.md).
+Nodes refuse these rows in an upload (journal/vote-version-1.md). The SDK encodes them only to
+compare predictions with the digest of an unresolved upload in its state directory.
 
 - A row of vote version 1 has the range (start, stop). Its outer votes can be *capped*: they stand
   for any score beyond their threshold, although their level is far from 0 or 1.
@@ -48,13 +49,28 @@ def list_capped_votes(levels: Floats, sign: int) -> Iterator[tuple[int, NDArray[
     yield inner, is_split & (sign * levels[..., inner] < MIN_UNCAPPED_LOGIT)
 
 
+def encode_block(probabilities: votes.Probabilities, phase: int) -> votes.Rows:
+    """Like `votes.encode_block`, in vote version 1."""
+    range_scores = probabilities[:, votes.list_range_indices(probabilities.shape[1])]
+    score_ranges, has_scores = votes.compute_score_ranges(range_scores)
+    shifted = votes.shift_ranges(score_ranges, phase)
+    ranges = np.where(has_scores, shifted, votes.DEFAULT_RANGE).astype("<u2")
+    widths = ranges[:, 1] - ranges[:, 0]
+    thresholds = votes.compute_level_thresholds(_compute_level_positions(ranges), widths)
+    return np.hstack([ranges.view(np.uint8), votes.pack_votes(probabilities, thresholds)])
+
+
 def _compute_levels(ranges: Ranges) -> Floats:
+    return votes.convert_to_logits(_compute_level_positions(ranges))
+
+
+def _compute_level_positions(ranges: Ranges) -> Floats:
     starts, stops = ranges.astype(np.float32).T
     levels = (stops - starts)[:, None] * votes.LEVEL_OFFSETS + starts[:, None]
     levels[:, 0] = np.minimum(levels[:, 0], starts - starts / 3)
     levels[:, 13] = np.maximum(levels[:, 13], stops + (MAX_POSITION - stops) / 6)
     levels[:, 14] = np.maximum(levels[:, 14], stops + (MAX_POSITION - stops) / 2)
-    return votes.convert_to_logits(levels.clip(0, MAX_POSITION))
+    return np.asarray(levels.clip(0, MAX_POSITION))
 
 
 def _compute_split_levels(ranges: Ranges, level_count: int) -> Floats:

@@ -200,15 +200,25 @@ def _get_first_patterns() -> Thresholds:
 
 
 def _compute_ranges(probabilities: Probabilities, phases: NDArray[np.int64]) -> NDArray[np.uint16]:
-    """Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range."""
+    ranges, has_scores = compute_score_ranges(probabilities)
+    ranges = shift_ranges(_extend_ranges(ranges), phases)
+    return _encode_ranges(np.where(has_scores, ranges, DEFAULT_RANGE))
+
+
+def compute_score_ranges(
+    probabilities: Probabilities,
+) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
+    """Return each row's start and stop, and [row, 1]: whether it has a score.
+
+    Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range.
+    """
     patterns = np.sort((probabilities.view(np.int16) & 0x7FFF).astype(np.int32, order="C"))
     counts = (patterns <= ONE_BITS).sum(axis=1, keepdims=True)
     ranks = np.hstack([counts // 32 - (counts >= 32), counts - 1 - (counts >= 64)])
     ranges = _get_positions().take(patterns[np.arange(len(ranks))[:, None], ranks], mode="clip")
     rounded = _round_to_codes(ranges)
     ranges = np.where(rounded[:, 1:] - rounded[:, :1] >= MIN_WIDE_RANGE, rounded, ranges)
-    ranges = _shift_ranges(_extend_ranges(ranges), phases)
-    return _encode_ranges(np.where(counts > 0, ranges, DEFAULT_RANGE))
+    return ranges, counts > 0
 
 
 def _encode_ranges(ranges: NDArray[np.integer]) -> NDArray[np.uint16]:
@@ -235,7 +245,7 @@ def _extend_ranges(ranges: NDArray[np.int32]) -> NDArray[np.int32]:
     return np.asarray(np.hstack([starts, stops]) + margins)
 
 
-def _shift_ranges(ranges: NDArray[np.int32], phases: NDArray[np.int64]) -> NDArray[np.int32]:
+def shift_ranges(ranges: NDArray[np.int32], phases: Phases) -> NDArray[np.int32]:
     """A range keeps its width and stays within the limits. A wide one stays on 8-bit codes."""
     starts, stops = ranges[:, :1], ranges[:, 1:]
     shifts = ((stops - starts) * phases // PHASES_PER_WIDTH).astype(np.int32)
@@ -257,14 +267,18 @@ def _compute_level_positions(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
 
 
 def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
-    """Return [row, 15]: the smallest bit pattern of each vote above 0."""
-    levels = _compute_level_positions(ranges)[:, :ABSTENTION]
+    starts, stops = decode_ranges(ranges)
+    return compute_level_thresholds(_compute_level_positions(ranges), stops - starts)
+
+
+def compute_level_thresholds(levels: NDArray[np.float32], widths: NDArray[np.uint16]) -> Thresholds:
+    """Return [row, 15]: the smallest bit pattern of each vote above 0. `levels` are positions."""
+    levels = levels[:, :ABSTENTION]
     midpoints = (levels[:, :-1] + levels[:, 1:]).astype(np.int32) // 2
     half_code = POSITIONS_PER_CODE // 2
     code_boundaries = _round_to_codes(midpoints + half_code) - half_code
-    starts, stops = decode_ranges(ranges)
-    is_wide = (stops - starts >= MIN_WIDE_RANGE)[:, None]
-    thresholds = np.full((len(ranges), ABSTENTION), ONE_BITS + 1, np.int16)
+    is_wide = (widths >= MIN_WIDE_RANGE)[:, None]
+    thresholds = np.full((len(levels), ABSTENTION), ONE_BITS + 1, np.int16)
     boundaries = np.where(is_wide, code_boundaries, midpoints + 1)
     thresholds[:, :-1] = _get_first_patterns().take(boundaries, mode="clip")
     return thresholds

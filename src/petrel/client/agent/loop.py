@@ -172,8 +172,10 @@ class Agent:
                 check_not_departed(self._client.transport)
                 self._commit_state(round=number)
                 saved = self._client.upload_predictions(self._predictions, round_number=number)
-                self._predictions = None
-                logger.info("The upload is saved in round %d.", saved.round)
+                # Equal predictions first resolve an upload that a kill left in an earlier round.
+                if saved.round == number:
+                    self._predictions = None
+                    logger.info("The upload is saved in round %d.", number)
             case Step.WAIT_FOR_TEACHER:
                 self._commit_state(round=number)
                 self._predictions = None

@@ -36,22 +36,13 @@ def read_upload_record(state: StateDirectory, path: Path) -> UploadRecord | None
 
 
 def list_unresolved_records(state: StateDirectory, site: SiteInfo) -> list[UploadRecord]:
-    """Return the readable records that a call may be retrying. Raises StateError.
-
-    No predictions can be compared with a body in an earlier release's encoding. Such a record is
-    retried by the site's next upload, so it is omitted if the site has used a later round since.
-    """
+    """Return the readable records that a call may be retrying. Raises StateError."""
     records = []
     for path in state.list_upload_paths(site):
         with suppress(StateError):
-            if record := read_upload_record(state, path):
+            if (record := read_upload_record(state, path)) and record.unresolved_round:
                 records.append(record)
-    last_round = max((record.round or 0 for record in records), default=0)
-    return [
-        record
-        for record in records
-        if record.unresolved_round and (record.is_reproducible or record.round == last_round)
-    ]
+    return records
 
 
 def add_missing_salts(state: StateDirectory, site: SiteInfo) -> None:

@@ -70,11 +70,6 @@ class PredictionSource:
             predictions.require_unchanged_image_ids()
         return predictions
 
-    @property
-    def is_readable(self) -> bool:
-        """Whether the content has been valid on some set."""
-        return bool(self._loaded) or isinstance(self._content, Predictions)
-
     def _refuse_earlier_part(self, part_id: str) -> None:
         """Raise a clearer error if the content has the images of the part before `part_id`."""
         whole_id, part = parse_part_id(part_id)

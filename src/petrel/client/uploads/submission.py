@@ -6,8 +6,6 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
-
 from petrel.client.array_order import Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
@@ -41,7 +39,13 @@ from petrel.client.uploads.records import (
 from petrel.client.uploads.source import PredictionSource
 from petrel.client.uploads.superseded import SupersededUploads
 from petrel.client.uploads.transfer import UploadRecord
-from petrel.client.uploads.upload import PreparedUpload, build_body, upload_body
+from petrel.client.uploads.upload import (
+    PreparedUpload,
+    build_body,
+    compute_source_digest,
+    iterate_possible_bodies,
+    upload_body,
+)
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Receipt, SiteInfo, SiteStatus
 from petrel.protocol.parts import parse_part_id
@@ -59,6 +63,14 @@ def _require_scores_in_part(predictions: Predictions, converted: Predictions) ->
             "the predictions have none of the round's images; score those of "
             "`petrel proxy-set export --round`"
         )
+
+
+def _has_other_source(source: PredictionSource, record: UploadRecord) -> bool:
+    """Whether `source`, which gives the record's body, differs in the rows of other parts."""
+    if not (record.source_sha256 and record.scored_set and record.salt):
+        return False
+    predictions = source.read_on_set(record.scored_set)
+    return compute_source_digest(predictions, record.salt) != record.source_sha256
 
 
 class Submitter:
@@ -141,6 +153,11 @@ class Submitter:
                     )
                 part_id = self._find_part_id(round_number)
                 upload, records = self._prepare_upload(source, enrolment, site, part_id)
+                records = [
+                    record
+                    for record in records
+                    if record.proxy_set == part_id or not _has_other_source(source, record)
+                ]
         except NotSavedError:
             raise
         except PetrelError as error:
@@ -203,21 +220,26 @@ class Submitter:
             upload = PreparedUpload(site, predictions, set_id, body)
             identity = set_id, upload.sha256
             records = [each for each in records if (each.proxy_set, each.sha256) != identity]
-        return upload, [each for each in records if self._matches_record(source, site, each)]
+        known_ids = enrolment.list_known_set_ids()
+        return upload, [
+            record
+            for record in records
+            if any(
+                self._matches_record(source, set_id, site, record)
+                for set_id in ([record.scored_set] if record.scored_set else known_ids)
+            )
+        ]
 
     def _matches_record(
-        self, source: PredictionSource, site: SiteInfo, record: UploadRecord
+        self, source: PredictionSource, scored_set_id: str, site: SiteInfo, record: UploadRecord
     ) -> bool:
-        """Whether `source` gives the record's body, with the sets and the salt of that time."""
-        if not record.is_reproducible or record.scored_set is None:
-            return source.is_readable
+        """Whether `source`, read on `scored_set_id`, gives the record's body."""
         try:
-            predictions = source.read_on_set(record.scored_set)
+            predictions = source.read_on_set(scored_set_id)
             converted = self._enrolments.convert_predictions(predictions, record.proxy_set)
         except (PredictionError, UnknownProxySetError):
             return False
-        site = replace(site, rotating_salt=record.salt or site.upload_salt)
-        bodies = (build_body(converted, site, is_later_set) for is_later_set in (False, True))
+        bodies = iterate_possible_bodies(converted, site, record.salt)
         return any(hashlib.sha256(body).hexdigest() == record.sha256 for body in bodies)
 
     def _is_unresolved(self, upload: PreparedUpload | PredictionError) -> bool:

@@ -60,11 +60,8 @@ class UploadRecord(msgspec.Struct, frozen=True):
     """The set on which the predictions were read. Releases before 0.4.0 did not record it."""
     salt: str | None = None
     """The body's salt. Release 0.4.0 stored it only in the site's enrolment."""
-
-    @property
-    def is_reproducible(self) -> bool:
-        """Whether this release can encode the body. Unsalted ones have an earlier encoding."""
-        return self.scored_set is not None and self.salt != ""
+    source_sha256: str | None = None
+    """PreparedUpload.source_sha256, which release 0.5.0 did not record."""
 
 
 class UploadTransfer:

@@ -11,6 +11,7 @@ from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from petrel.client.errors import (
     NotSavedError,
@@ -33,9 +34,11 @@ from petrel.client.uploads.records import (
     read_upload_record,
 )
 from petrel.client.uploads.transfer import UploadRecord, UploadTransfer
+from petrel.protocol import vote_version_1
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
-from petrel.protocol.upload_body import build_array_body, build_votes_body
+from petrel.protocol.parts import parse_part_id
+from petrel.protocol.upload_body import build_array_body, build_codes_body, build_votes_body
 
 MIN_ROUND_POLL_SECONDS = 0.2
 MAX_ROUND_POLL_SECONDS = 30
@@ -56,6 +59,21 @@ class PreparedUpload:
     def sha256(self) -> str:
         return hashlib.sha256(self.body).hexdigest()
 
+    @cached_property
+    def source_sha256(self) -> str | None:
+        """The digest of all `predictions`, if `body` has only the round's part of them."""
+        is_part = not parse_part_id(self.proxy_set_id)[1].is_whole
+        if not is_part or self.proxy_set_id == self.predictions.proxy_set.id:
+            return None
+        return compute_source_digest(self.predictions, self.site.body_salt)
+
+
+def compute_source_digest(predictions: Predictions, salt: str) -> str:
+    """The salt keeps the state directory's digest from confirming a guess of the scores."""
+    digest = hashlib.sha256(salt.encode())
+    digest.update(np.ascontiguousarray(predictions.probabilities).data)
+    return digest.hexdigest()
+
 
 def build_body(predictions: Predictions, site: SiteInfo, is_later_set: bool = False) -> bytes:
     """The cluster converts a body of a later set than the round's, and would round votes twice."""
@@ -63,6 +81,21 @@ def build_body(predictions: Predictions, site: SiteInfo, is_later_set: bool = Fa
     if is_later_set:
         return build_array_body(predictions.probabilities, salt)
     return build_votes_body(predictions.probabilities, site.rounding_phase, salt=salt)
+
+
+def iterate_possible_bodies(
+    predictions: Predictions, site: SiteInfo, salt: str | None
+) -> Iterator[bytes]:
+    """Yield each body that a release can have recorded for `predictions` with `salt`."""
+    salted_site = msgspec.structs.replace(site, rotating_salt=salt or site.upload_salt)
+    yield from (build_body(predictions, salted_site, is_later) for is_later in (False, True))
+    if not salt:  # Release 0.1.0 sent codes, 0.2.0 had no rounding phase, and 0.3.0 had no salt.
+        yield build_codes_body(predictions.codes)
+        yield build_array_body(predictions.probabilities)
+        for phase in {0, site.rounding_phase}:
+            yield build_votes_body(
+                predictions.probabilities, phase, encode_block=vote_version_1.encode_block
+            )
 
 
 def resolve_upload(
@@ -115,8 +148,12 @@ def upload_body(
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
             record = UploadRecord(_create_idempotency_key(), proxy_set_id, upload.sha256)
         if record.unresolved_round is None:
-            scored_id = upload.predictions.proxy_set.id
-            record = msgspec.structs.replace(record, scored_set=scored_id, salt=site.body_salt)
+            record = msgspec.structs.replace(
+                record,
+                scored_set=upload.predictions.proxy_set.id,
+                salt=site.body_salt,
+                source_sha256=upload.source_sha256,
+            )
         save_record = partial(state.write_record, path)
         transfer = UploadTransfer(
             transport, BufferedBody(upload.body), record, save_record, report_transfer
@@ -198,15 +235,7 @@ class Uploader:
         receipt = self._find_earlier_receipt(round_number, requested_round)
         if (receipt := self._discard_abandoned(receipt, requested_round)) is None:
             return None
-        if self._transfer.record.is_reproducible:
-            logger.warning("An earlier run saved these predictions in round %d.", receipt.round)
-        else:
-            logger.warning(
-                "This is the receipt of the upload that an earlier release saved in round %d with "
-                "an unknown outcome. Nothing was sent: if these predictions are newer, upload "
-                "them again.",
-                receipt.round,
-            )
+        logger.warning("An earlier run saved these predictions in round %d.", receipt.round)
         return receipt
 
     def _discard_abandoned(
