@@ -241,6 +241,16 @@ class StateDirectory:
                 self.write_cache(directory / DOWNLOADED_FILE, msgspec.json.encode(manifest))
                 self._delete_unused_codes(cluster_id)
 
+    def replace_download(self, manifest: Manifest, codes: memoryview) -> None:
+        """Delete an older cached teacher, and then try to cache this one in its space."""
+        cluster_id = manifest.cluster_id
+        with self.lock_directory(self._get_cluster_directory(cluster_id)):
+            if self.read_cached_version(cluster_id) >= manifest.version:
+                return
+            self.delete_download(cluster_id)
+            self.write_teacher_codes(manifest, codes)
+        self.record_download(manifest)
+
     def delete_download(self, cluster_id: str) -> None:
         """It needs no disk space."""
         with suppress(StateError):

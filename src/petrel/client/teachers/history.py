@@ -2,7 +2,8 @@
 
 import logging
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import msgspec
@@ -163,15 +164,51 @@ class HistoryChecker:
             logger.warning("Cannot record the use of version %d: %s", manifest.version, error)
 
     def record_latest(self, latest: Manifest, document: bytes) -> None:
-        """Apply the cluster's answer to the cached teacher, also if it cannot be recorded."""
+        """Like `record_answer`, but only log a failure."""
         try:
-            if self.get_lost_version(latest.cluster_id, latest, retry_seconds=0) is None:
-                self._state.record_manifest(latest, document)
+            self.record_answer(latest, document, retry_seconds=0)
         except PetrelError as error:
             logger.info("Cannot record version %d: %s", latest.version, error)
+
+    def record_answer(
+        self, latest: Manifest, document: bytes, retry_seconds: float | None = None
+    ) -> Manifest | None:
+        """Record the cluster's answer, and return the newest version seen, unless that is lost.
+
+        Raises PetrelError. The retractions of `latest` apply to the cached teacher regardless.
+        """
+        with self.apply_retractions(latest):
+            if self.get_lost_version(latest.cluster_id, latest, retry_seconds) is not None:
+                return None
+            return self._state.record_manifest(latest, document)
+
+    @contextmanager
+    def apply_retractions(self, manifest: Manifest) -> Iterator[None]:
+        """Delete a cached teacher that `manifest` retracts, unless the block records that."""
+        try:
+            yield
+        finally:
             with suppress(StateError):
-                if latest.find_retraction(self._state.read_cached_version(latest.cluster_id)):
-                    self._state.delete_download(latest.cluster_id)
+                self._delete_retracted_download(manifest)
+
+    def _delete_retracted_download(self, manifest: Manifest) -> None:
+        """It needs no disk space. With a recorded retraction, the codes remain a patch's base."""
+        if not manifest.retractions:
+            return
+        version = self._state.read_cached_version(manifest.cluster_id)
+        newest = self._state.read_newest_manifest(manifest.cluster_id)
+        retraction = manifest.find_retraction(version)
+        if retraction and not (newest and newest.find_retraction(version)):
+            logger.warning("%s", describe_retraction(version, retraction))
+            self._state.delete_download(manifest.cluster_id)
+
+    def read_min_version(self, cluster_id: str) -> int:
+        """Return the highest version that the site has received, or 0 if that is unusable."""
+        delivered = self._state.read_delivered_manifest(cluster_id, self._site_name)
+        if delivered is None or self._state.is_recorded_as_lost(delivered):
+            return 0
+        newest = self._state.read_newest_manifest(cluster_id)
+        return 0 if newest and newest.find_retraction(delivered.version) else delivered.version
 
     def get_lost_version(
         self, cluster_id: str, latest: Manifest | None, retry_seconds: float | None = None

@@ -52,6 +52,13 @@ def _fetch_manifest(transport: Transport, version: int | str) -> tuple[Manifest,
     return transport.verifier.verify_document(document, Manifest), document
 
 
+def _create_lost_version_error(seen: Manifest | None) -> HistoryForkError:
+    return HistoryForkError(
+        f"the cluster has lost version {seen and seen.version}, which this site saw, and has not "
+        "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
+    )
+
+
 class TeacherReader:
     def __init__(
         self,
@@ -70,17 +77,25 @@ class TeacherReader:
         manifest, document = fetch_latest_manifest(self._transport)
         if manifest is None:
             newest = self._read_newest_manifest(self._enrolments.find_enrolment())
-            self._require_usable_answer(None)
-        else:
-            self._require_usable_answer(manifest)
-            newest = self._state.record_manifest(manifest, document)
+            if newest and self._history.get_lost_version(newest.cluster_id, None):
+                raise _create_lost_version_error(newest)
+        elif (newest := self._history.record_answer(manifest, document)) is None:
+            raise _create_lost_version_error(self._state.read_newest_manifest(manifest.cluster_id))
         self._history.check_receipt(newest.round if newest else 0)
         return newest
 
     def get_cached_teacher(self, options: TeacherOptions) -> Teacher | None:
-        enrolment = self._enrolments.read_stored()
-        newest = self._read_newest_manifest(enrolment) if enrolment else None
-        if enrolment is None or newest is None:
+        if (enrolment := self._enrolments.read_stored()) is None or enrolment.site is None:
+            return None
+        read_version = partial(self._state.read_cached_version, enrolment.site.cluster_id)
+        while True:  # Another job can replace the download between two reads.
+            version = read_version()
+            teacher = self._read_cached_teacher(options, enrolment)
+            if teacher is not None or read_version() == version:
+                return teacher
+
+    def _read_cached_teacher(self, options: TeacherOptions, enrolment: Enrolment) -> Teacher | None:
+        if (newest := self._read_newest_manifest(enrolment)) is None:
             return None
         manifest = self._state.read_downloaded_manifest(newest.cluster_id) or newest
         if retraction := newest.find_retraction(manifest.version):
@@ -89,6 +104,8 @@ class TeacherReader:
         # The store keeps codes in memory after any job has deleted them as lost or retracted.
         is_deleted = self._state.read_cached_version(newest.cluster_id) != manifest.version
         if is_deleted or self._state.is_recorded_as_lost(manifest):
+            return None
+        if manifest.version < self._history.read_min_version(newest.cluster_id):
             return None
         if (codes := self._store.read_cached_codes(manifest)) is None:
             return None
@@ -112,15 +129,16 @@ class TeacherReader:
         manifest, document = _fetch_manifest(self._transport, version)
         if manifest.version != version:
             raise VerificationError(f"got version {manifest.version}; expected {version}")
-        self.get_latest_manifest()
-        latest = self._state.record_manifest(manifest, document)
+        with self._history.apply_retractions(manifest):
+            self.get_latest_manifest()
+            latest = self._state.record_manifest(manifest, document)
         if retraction := self._history.find_retraction(latest, version):
             logger.warning("%s", describe_retraction(version, retraction))
         codes = self._store.fetch_codes(manifest, options.on_progress)
         enrolment = self._enrolments.refresh_enrolment()
         teacher = self._build_teacher(manifest, codes, options, enrolment, prefers_own_set=True)
         if retraction is None:
-            self._state.record_download(manifest)
+            self._store.record_download(manifest, codes)
         return replace(teacher, retraction=retraction)
 
     def wait_for_teacher(
@@ -130,10 +148,16 @@ class TeacherReader:
         options: TeacherOptions,
         on_poll: PollCallback,
     ) -> Teacher:
-        def check_answer(latest: Manifest | None) -> bool:
-            is_usable = self._get_lost_version(latest, 0) is None
-            if latest is None or latest.round < round_number or not is_usable:
-                on_poll(latest)
+        def check_answer(served: ServedManifest | None) -> bool:
+            if served is None:
+                enrolment = self._enrolments.read_stored()
+                if enrolment and enrolment.site:
+                    self._history.get_lost_version(enrolment.site.cluster_id, None, 0)
+                on_poll(None)
+                return False
+            is_usable = self._history.record_answer(served.manifest, served.document, 0) is not None
+            if served.manifest.round < round_number or not is_usable:
+                on_poll(served.manifest)
             return is_usable
 
         # Whatever does not depend on the new version is loaded before the wait.
@@ -141,34 +165,13 @@ class TeacherReader:
             self._enrolments.preload_sets(options.proxy_set_id)
         check_receipt = partial(self._history.check_receipt, retry_seconds=0)
         waiter = ManifestWaiter(
-            self._transport, round_number, check_answer, self._prepare_base, check_receipt
+            self._transport, round_number, check_answer, self._store.prepare_base, check_receipt
         )
         served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
         with closing(served):
             manifest = self._state.record_manifest(served.manifest, served.document)
             patch = served.patch if manifest.signature == served.manifest.signature else None
             return self._fetch_teacher(manifest, options, patch)
-
-    def _prepare_base(self, served: ServedManifest) -> bool:
-        if has_codes := self._store.prepare_base(served.manifest):
-            self._state.record_manifest(served.manifest, served.document)
-        return has_codes
-
-    def _get_lost_version(
-        self, latest: Manifest | None, retry_seconds: float | None = None
-    ) -> int | None:
-        """See HistoryChecker.get_lost_version."""
-        enrolment = None if latest else self._enrolments.read_stored()
-        if (source := latest or (enrolment.site if enrolment else None)) is None:
-            return None
-        return self._history.get_lost_version(source.cluster_id, latest, retry_seconds)
-
-    def _require_usable_answer(self, latest: Manifest | None) -> None:
-        if version := self._get_lost_version(latest):
-            raise HistoryForkError(
-                f"the cluster has lost version {version}, which this site saw, and has not "
-                "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
-            )
 
     def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
         return (
@@ -188,7 +191,7 @@ class TeacherReader:
         for warning in enrolment.list_warnings(teacher.proxy_set.id):
             logger.warning("%s", warning)
         if should_record:
-            self._state.record_download(manifest)
+            self._store.record_download(manifest, codes)
         return teacher
 
     def _build_teacher(

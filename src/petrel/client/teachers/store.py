@@ -85,6 +85,12 @@ class TeacherStore:
             self._write_cache(manifest, codes)
         return codes
 
+    def record_download(self, manifest: Manifest, codes: Codes) -> None:
+        """Make it the cached teacher. If the disk lacks space, first delete the older one."""
+        self._state.record_download(manifest)
+        if self._state.read_cached_version(manifest.cluster_id) < manifest.version:
+            self._state.replace_download(manifest, codes.data)
+
     def add_provisional_codes(
         self, manifest: Manifest, trusted_codes: Codes, on_progress: ProgressCallback
     ) -> Codes:

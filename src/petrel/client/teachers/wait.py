@@ -71,8 +71,8 @@ class ManifestWaiter:
         self,
         transport: Transport,
         min_round: int,
-        is_usable: Callable[[Manifest | None], bool],
-        prepare_base: Callable[[ServedManifest], bool],
+        is_usable: Callable[[ServedManifest | None], bool],
+        prepare_base: Callable[[Manifest], bool],
         on_connect: Callable[[], None],
     ) -> None:
         self._on_connect = on_connect
@@ -184,8 +184,9 @@ class ManifestWaiter:
                 if served.manifest.round >= self._min_round:
                     cleanup.pop_all()
                     return self._select_download(endpoint, served)
-            if self._base_version != served.manifest.version and self._prepare_base(served):
-                self._base_version = served.manifest.version
+            manifest = served.manifest
+            if self._base_version != manifest.version and self._prepare_base(manifest):
+                self._base_version = manifest.version
         return None
 
     def _accept_answer(
@@ -195,7 +196,7 @@ class ManifestWaiter:
         try:
             served = poll.result()
             manifest = served.manifest if served else None
-            is_usable = self._is_usable(manifest)
+            is_usable = self._is_usable(served)
             if not self._is_connected:
                 self._on_connect()
                 self._is_connected = True
