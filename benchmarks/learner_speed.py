@@ -28,7 +28,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from scipy.special import expit
 
 from petrel import Client
-from petrel.client.images.directory import ProxyImages
+from petrel.client.images.directory import FetchRecord, ProxyImages
 from petrel.client.images.files import ImageFile, list_image_ids
 from petrel.client.images.index import ImageIndex, IndexedImage, Shard
 from petrel.learner import cache
@@ -124,7 +124,7 @@ def write_signed_index(images: ProxyImages, image_ids: list[str], cluster: Local
     signed = sign_index(index, load_pem_private_key(key, None))
     images.records_path.mkdir(parents=True)
     images.index_path.write_bytes(content)
-    images.signed_index_path.write_bytes(msgspec.json.encode(signed))
+    images.write_record("default", FetchRecord(signed))
 
 
 def wait_for_log(process: subprocess.Popen, text: str) -> str:

@@ -12,6 +12,7 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from msgspec.structs import replace
 
+from petrel import Client
 from petrel.client.errors import ProblemError
 from petrel.client.images import parallel
 from petrel.client.images.directory import ProxyImages, fetch_signed_index
@@ -22,7 +23,7 @@ from petrel.provisioning.cluster_directory import read_authorities
 from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import SiteShell, wait_for_process
 from tests.client.test_proxies import TINYPROXY_CONFIG, run_server
-from tests.images.image_sources import read_files, read_index
+from tests.images.image_sources import create_set, read_files, read_index, write_png
 from tests.images.published_set import publish_set
 
 RUN_WITH_PROCESSES = """
@@ -255,6 +256,51 @@ def test_directory_that_was_copied_by_hand_is_verified_too(published, path):
         with pytest.raises(ImageError, match=file.image_id):
             file.read_verified()
     assert intact.read_verified()[1] == intact.sha256
+
+
+def test_task_never_uses_the_images_of_another_task(published, path, tmp_path):
+    """Both tasks have the same image IDs, and the other task's index is signed later."""
+    for image_id in read_files(published.source):
+        write_png(tmp_path / "source" / image_id, 1000)
+    create_set(tmp_path / "source", output := published.output.with_name("other"))
+    published.run_operator("task", "add", "other", "--proxy-set", output / "proxy-set.csv")
+    published.run_operator("task", "enrol", "other", "site-0")
+    published.fetch_images(path)
+
+    def check_images(directory, task):
+        arguments = "check", "--proxy-images", directory, "--task", task
+        return published.invoke_site(path, *arguments, exit_code=1).stdout
+
+    assert "may be another task's images" in check_images(path, "other")
+    url = f"{published.root_url}/other"
+    published.run_operator("proxy-set", "set-images", output, "--url", url, "--task=other")
+    assert "the task default" in published.fetch_images(path, "--task=other", exit_code=1)
+    assert read_files(path) == read_files(published.source)
+    published.fetch_images(other_path := tmp_path / "other", "--task=other")
+    assert "300 of 300 images are missing or changed" in check_images(other_path, "default")
+
+    published.run_operator(
+        "proxy-set", "set-images", published.output, "--url", url, "--task=other"
+    )
+    assert published.fetch_images(path, "--task=other")["downloaded_count"] == 0
+
+
+def test_unreachable_new_index_comes_from_the_mirror_or_leaves_the_earlier_one(
+    published, path, mirror, signed, tmp_path
+):
+    directory, url = mirror
+    published.fetch_images(path, "--url", url)
+    write_png(shutil.copytree(published.source, tmp_path / "source") / FIRST_ID, 1000)
+    create_set(tmp_path / "source", output := tmp_path / "output")
+    published.run_operator("proxy-set", "set-images", output, "--url", f"{url}/absent")
+
+    images = ProxyImages(path)
+    with Client(published.network.credentials[0], state_directory=tmp_path / "state") as client:
+        images.refresh_index(client)
+        assert images.signed_index == signed and "earlier index" in images.warning
+        shutil.copy(output / "index.json", directory)
+        images.refresh_index(client)
+        assert (images.signed_index, images.warning) == (fetch_signed_index(client.transport), None)
 
 
 def test_check_reports_the_images_and_their_cost(published, path):

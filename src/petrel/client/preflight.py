@@ -65,7 +65,10 @@ def _check_images(client: Client, directory: Path | None) -> Iterator[CheckResul
             yield CheckResult("images", "warning", f"not checked; {remedy}pass --proxy-images")
         else:
             images.refresh_index(client)
-            yield CheckResult("images", "ok", check_presence(images, image_ids))
+            detail = check_presence(images, image_ids)
+            yield CheckResult(
+                "images", "warning" if images.warning else "ok", images.warning or detail
+            )
     except (PetrelError, OSError) as error:
         yield CheckResult("images", "failed", str(error))
 

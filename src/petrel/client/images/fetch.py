@@ -15,23 +15,22 @@ from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from itertools import pairwise
 
-import msgspec
 import urllib3
 from msgspec import Struct
 
 from petrel.client.errors import TransportError
-from petrel.client.images.directory import ProxyImages
+from petrel.client.images.directory import FetchRecord, ProxyImages
 from petrel.client.images.files import ImageError, format_listing
 from petrel.client.images.index import IndexedImage, Shard, decode_index, is_signed_content
 from petrel.client.images.parallel import Result, pause_task, record_progress, run_tasks
 from petrel.client.images.static_server import RetryTimer, StaticServer
 from petrel.client.network.download import ProgressCallback, ignore_progress
+from petrel.client.network.transport import Transport
 from petrel.client.proxy_set import fetch_proxy_set_info, load_proxy_set
 from petrel.client.site import Client
 from petrel.client.state import delete_old_temporary_files
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.locks import LockTimeoutError, lock_file
-from petrel.protocol.proxy_images import SignedIndex
 
 DEFAULT_CONNECTION_COUNT = 8
 MAX_GAP_BYTES = 2**15
@@ -79,7 +78,8 @@ def fetch_images(
         images.records_path.mkdir(parents=True, exist_ok=True)
         with lock_file(images.records_path / "lock", timeout_seconds=1), closing(server):
             fetcher = _Fetcher(images, server, connection_count)
-            return fetcher.fetch_images(signed, image_ids, on_check, on_download)
+            record = FetchRecord(signed, mirror_url)
+            return fetcher.fetch_images(transport, record, image_ids, on_check, on_download)
     except (OSError, UnicodeError, LockTimeoutError) as error:
         raise ImageError(f"cannot fetch into {images.path}: {error}") from error
 
@@ -95,7 +95,8 @@ class _Fetcher:
 
     def fetch_images(
         self,
-        signed: SignedIndex,
+        transport: Transport,
+        record: FetchRecord,
         image_ids: set[str],
         on_check: ProgressCallback,
         on_download: ProgressCallback,
@@ -103,8 +104,9 @@ class _Fetcher:
         delete_old_temporary_files(self._images.records_path)
         index_path = self._images.index_path
         content = stored_content = index_path.read_bytes() if index_path.exists() else b""
-        if not is_signed_content(content, signed):
-            content = self._server.download_index(signed)
+        if not is_signed_content(content, record.signed_index):
+            self._images.refuse_other_task(transport, stored_content)
+            content = self._server.download_index(record.signed_index)
         shards = [
             Shard(shard.name, [image for image in shard.images if image.image_id in image_ids])
             for shard in decode_index(content).shards
@@ -121,8 +123,7 @@ class _Fetcher:
         if content is not stored_content:
             with replace_atomically(index_path) as file:
                 file.write(content)
-        with replace_atomically(self._images.signed_index_path) as file:
-            file.write(msgspec.json.encode(signed))
+        self._images.write_record(transport.task, record)
 
         for shard_failures in self._map_shards(self._download_shard, shards, on_download):
             failures |= shard_failures
