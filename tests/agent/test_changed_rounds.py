@@ -4,12 +4,14 @@ import os
 import signal
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 from petrel import OutcomeUnknownError
 from tests.admin.operator_support import wait_until
+from tests.admin.small_network import SHAPE
 from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
-from tests.client.ordered_network import drop_receipt, start_ordered_network
+from tests.client.ordered_network import FINDINGS, IMAGE_IDS, drop_receipt, start_ordered_network
 
 STOP_BEFORE_READING_THE_ROUND = """
 from petrel import Client
@@ -75,6 +77,21 @@ def test_receipt_of_an_earlier_round_does_not_discard_the_predictions(ordered, s
     site.start_agent("--predict-only")
     assert wait_for_uploads(ordered.network, [site]) == 2
     assert len(site.list_predictions()) == 2
+
+
+def test_upload_of_another_job_does_not_change_the_agents_proxy_set(ordered, site):
+    train_for_one_round(ordered.network, site)
+    set_id = ordered.update_proxy_set((["added", *IMAGE_IDS], FINDINGS))
+    ordered.abandon_round()
+    np.save(
+        site.directory / "scores.npy", np.random.default_rng(0).random((SHAPE[0] + 1, SHAPE[1]))
+    )
+    assert site.shell.run_petrel("upload", "scores.npy", "--proxy-set-id", set_id).returncode == 0
+    ordered.abandon_round()
+
+    site.start_agent()
+    wait_for_uploads(ordered.network, [site])
+    assert tuple(site.list_predictions()[-1]["shape"]) == SHAPE
 
 
 def lose_first_receipts(ordered):

@@ -43,3 +43,20 @@ def test_curl_site_gets_no_labels_in_the_order_of_another_proxy_set(tmp_path):
             process.kill()
     assert result.returncode == 1 and "another proxy set" in result.stderr
     assert not (tmp_path / "labels.npy").exists()
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
+def test_curl_site_moves_to_the_proxy_set_that_it_uploads(tmp_path):
+    with start_ordered_network(tmp_path) as ordered:
+        site = ordered.add_site()
+        proxy_set = ordered.call_client(site, 0, "get_proxy_set", ordered.update_proxy_set())
+        ordered.abandon_round()
+        np.save(tmp_path / "predictions.npy", ordered.create_scores(proxy_set, 0).copy())
+        process = SiteShell(tmp_path, site).start("sh", "-c", read_shell_blocks("http-api.md"))
+        try:
+            wait_until((tmp_path / "receipt.json").exists)
+            ordered.network.publish_round()
+            assert wait_for_process(process).returncode == 0
+        finally:
+            process.kill()
+        assert ordered.call_client(site, 0, "get_site").proxy_set == proxy_set.id

@@ -10,7 +10,7 @@ from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.agent.test_modes import add_download_only_sites
 from tests.client.network import SiteShell
-from tests.images.image_sources import read_files, write_png
+from tests.images.image_sources import create_set, read_files, write_png
 from tests.images.published_set import publish_set
 from tests.images.test_fetch import FIRST_ID, SECOND_ID
 from tests.learner.inputs import write_backbone
@@ -104,3 +104,34 @@ def test_fetch_moves_a_download_only_agent_to_the_new_set_and_its_provenance(tmp
     path = directory / "agent" / "best" / "provenance.json"
     path.write_text(path.read_text().replace(signed_indexes[0].index_sha256, "0" * 64))
     assert "the image index of teacher version 1" in run_command(*arguments, exit_code=1)
+
+
+@pytest.mark.slow
+def test_restarted_download_only_agent_uses_the_newest_set_that_it_has_fetched(tmp_path):
+    with publish_set(tmp_path) as published:
+        network, directory = published.network, tmp_path / "reader"
+        [site] = add_download_only_sites(network.cluster, directory, ["reader"])
+        shell, model_path = SiteShell(directory, site), write_backbone(tmp_path / "a.onnx")
+
+        def update_proxy_set(*findings):
+            create_set(published.source, published.output, *(f"--finding={f}" for f in findings))
+            published.run_operator("proxy-set", "update", published.output / "proxy-set.csv")
+            published.sign_images()
+
+        def run_agent():
+            """Return the findings of the agent's model."""
+            network.publish_round()
+            options = "--proxy-images=images", "--agent-directory=agent", "--rounds=1"
+            result = shell.run_petrel("agent", "--model", model_path, *options)
+            assert result.returncode == 0, result.stderr
+            predict = "predict", "agent/best", "images/ward 0", "--output=scores.csv"
+            assert shell.run_petrel(*predict).returncode == 0
+            return (directory / "scores.csv").read_text().splitlines()[0].split(",")[1:]
+
+        update_proxy_set("Nodule")
+        assert shell.run_petrel("proxy-set", "fetch", "images").returncode == 0
+        assert run_agent() == ["Edema", "Mass", "Nodule"]
+        write_png(published.source / "ward 3" / "é300.png", 1001)
+        (published.source / FIRST_ID).unlink()
+        update_proxy_set("Nodule", "Effusion")
+        assert run_agent() == ["Edema", "Mass", "Nodule"]

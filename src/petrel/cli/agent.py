@@ -2,6 +2,7 @@
 
 import logging
 import math
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
@@ -15,9 +16,11 @@ from petrel.client.agent.directory import AgentDirectory
 from petrel.client.agent.learner import LearnerError, create_learner
 from petrel.client.agent.lineage import DEFAULT_CHECKPOINT_COUNT, MIN_CHECKPOINT_COUNT
 from petrel.client.agent.loop import Agent
+from petrel.client.agent.set_selection import ProxySetSelector
 from petrel.client.agent.steps import AgentMode
 from petrel.client.images.directory import ProxyImages
 from petrel.client.site import Client
+from petrel.protocol.errors import PetrelError
 from petrel.protocol.tasks import get_task_directory
 
 logger = logging.getLogger("petrel.client.agent")
@@ -83,10 +86,13 @@ def agent(
         if agent_directory is None:
             directory.inherit_group_access(client.state.shared_root.parent)
         logger.info("The agent's directory is %s.", directory.path)
+        selector = ProxySetSelector(client, images, directory.read_state().proxy_set_id)
         try:
             if images is None:
                 learner = create_learner(str(learner_name), mode)
             else:
+                with suppress(PetrelError), client.transport.override_retry_seconds(0):
+                    selector.select_proxy_set()  # The agent repeats it, and reports a failure.
                 learner, mode = create_builtin_learner(
                     model_options, mode, client, images, directory
                 )
@@ -94,7 +100,7 @@ def agent(
             if error.__cause__:
                 logger.error("The learner cannot start.", exc_info=error.__cause__)
             raise
-        runner = Agent(client, learner, directory, max_checkpoint_count, mode, images)
+        runner = Agent(client, learner, directory, selector, max_checkpoint_count, mode, images)
         runner.run_rounds(round_count or math.inf)
     if problem := runner.storage_error or runner.repair_error:
         raise click.ClickException(problem)

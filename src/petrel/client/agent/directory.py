@@ -68,6 +68,8 @@ class AgentState(Struct, frozen=True):
     round: int | None = None
     last_round: int | None = None
     last_round_at: datetime | None = None
+    proxy_set_id: str | None = None
+    """The set that the agent last used. Release 0.5.0 did not record it."""
 
 
 class Health(Struct, frozen=True):

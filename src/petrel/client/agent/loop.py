@@ -76,6 +76,7 @@ class Agent:
         client: Client,
         learner: Learner,
         directory: AgentDirectory,
+        set_selector: ProxySetSelector,
         max_checkpoint_count: int = DEFAULT_CHECKPOINT_COUNT,
         mode: AgentMode = AgentMode.TRAIN,
         proxy_images: ProxyImages | None = None,
@@ -93,7 +94,7 @@ class Agent:
         self._model = CheckpointedModel(learner, directory, max_checkpoint_count)
         self._mode = mode
         self._proxy_images = proxy_images
-        self._set_selector = ProxySetSelector(client, proxy_images)
+        self._set_selector = set_selector
         self._last_version = 0
         self._is_prepared = False
         self._predictions: Predictions | None = None
@@ -226,13 +227,18 @@ class Agent:
             self._add_missing_teachers()
             self._store_state()
         self._refresh_images()
+        self._set_selector.select_proxy_set()
         self._repair_best()
         self._verify_best()
         lineage = self.state.lineage
         if self._mode is not AgentMode.PREDICT_ONLY:
             lineage = self._model.prepare_lineage(lineage)
         self._commit_state(
-            cluster_id=site.cluster_id, task=self._client.task, site=site.site, lineage=lineage
+            cluster_id=site.cluster_id,
+            task=self._client.task,
+            site=site.site,
+            lineage=lineage,
+            proxy_set_id=self._set_selector.selected_id,
         )
         self._is_prepared = True
 
@@ -336,6 +342,7 @@ class Agent:
 
     def _select_proxy_set(self) -> ProxySet:
         proxy_set, warning = self._set_selector.select_proxy_set()
+        self._commit_state(proxy_set_id=proxy_set.id)
         if warning:
             logger.warning("%s", warning)
             self._warnings.append(warning)
@@ -415,6 +422,8 @@ class Agent:
         error = self._error or self._distill_error or self.storage_error or self.repair_error
         rounds = self.state.last_round, self.state.last_round_at
         warnings = [*self._warnings, *self._model.warnings]
+        if self._proxy_images and self._proxy_images.warning:
+            warnings.append(self._proxy_images.warning)
         health = Health(error is None, activity, datetime.now(UTC), *rounds, error, warnings)
         try:
             self._directory.write_health(health)

@@ -15,7 +15,7 @@ from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import CODES_MEDIA_TYPE, MAGIC_BY_MEDIA_TYPE
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE, MAGIC_BY_MEDIA_TYPE, VOTES_MEDIA_TYPE
 from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller, confirm_token
@@ -44,7 +44,8 @@ ProxySetHeader = Annotated[
 ScoredSetHeader = Annotated[
     str | None,
     Header(messages.SCORED_SET_HEADER),
-    "The `id` of the set that the site scored; by default, or if unknown, its previous one.",
+    "The `id` of the set that the site scored. By default it is the body's, or for 4-bit votes "
+    "the site's previous one.",
 ]
 LengthHeader = Annotated[
     int, Meta(ge=1), Header(messages.UPLOAD_LENGTH_HEADER), "Bytes in the whole body."
@@ -237,7 +238,9 @@ class UploadHandlers:
         media_type = request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
         body = BodyDescription(media_type, length, sha256, proxy_set_id, is_resumable)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
-        scored = self.proxy_sets.find_whole_set(scored_set_id) if scored_set_id else None
+        # The 0.4.0 SDK converts its votes to the round's set, and names no scored set.
+        default_id = "" if media_type == VOTES_MEDIA_TYPE else proxy_set_id
+        scored = self.proxy_sets.find_whole_set(scored_set_id or default_id)
         number = scored.number if scored else None
         upload = UploadRequest(
             caller.name, caller.token_sha256, round_number, key, key_digests, number
