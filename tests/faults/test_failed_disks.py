@@ -45,19 +45,27 @@ async def declare_failed_node_lost(run, node_index):
 @pytest.mark.isolated
 @pytest.mark.parametrize(
     ("disk_fault", "event"),
-    [("error", "partition"), ("error", "restart"), ("900s", "restart"), ("12s", "restart")],
+    [
+        ("error", "partition"),
+        ("error", "restart"),
+        ("900s", "restart"),
+        ("12s", "restart"),
+        ("12s", "idle-restart"),
+    ],
 )
 def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
     async def run_steps(run):
         first, second, failed = run.nodes
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
+        if is_idle := event == "idle-restart":
+            await asyncio.sleep(20)  # The round's last writes end, so all later reads succeed.
         with ExitStack() as stack:
             if disk_fault != "error":
                 stack.enter_context(failed.tamper_with_syncs(f"delay_enter={disk_fault}"))
             else:
                 failed.disk.stop_file_system()
-            for action in ("pause", "resume"):  # etcd meets the fault only at a write.
+            for action in () if is_idle else ("pause", "resume"):  # Only a write meets the fault.
                 await node_changes.run_command(run, "round", action)
             if event == "partition":
                 with isolate_nodes([first], [second]):

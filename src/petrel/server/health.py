@@ -110,6 +110,8 @@ class NodeHealth:
             # The other reasons blame the peers, and can advise declaring their disks lost.
             reason = self._describe_expired_certificate() or reason
             return f"{FULL_DISK_REASON} {reason}" if self.is_disk_full else reason
+        if self._supervisor.has_failed_disk:  # Reads succeed for as long as nothing is written.
+            return self._supervisor.get_status().format_message()
         if not migrations.is_current(self._store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."
         if self._blob_reconciler.stored_version >= get_latest_version(self._store.snapshot):
