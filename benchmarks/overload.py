@@ -84,6 +84,12 @@ class Experiment:
             **result,
             "exited_node_count": sum(not self._cluster.is_running(index) for index in indices),
             "loss_report_count": sum(log.count("stored data lost") for log in logs),
+            "worker_loss_reasons": [
+                json.loads(line)["reason"]
+                for log in logs
+                for line in log.splitlines()
+                if '"worker process lost"' in line
+            ],
             "misbehaviour_responses": dict(sorted(status_counts.items())),
         }
 

@@ -24,7 +24,7 @@ The first guess, that long stalls cause the failures, was wrong. Over five minut
 |---|---|---|
 | `test_batches_stay_within_the_request_limits_of_etcd`, in 1 of 2 perturbed runs and in one whole run | 300 transactions share the product's 15 s, and took 5.6 to 6.7 s when they passed | The timeout is lifted, and any refusal by etcd now fails the test, even if a retry succeeds. Without the batch limits it fails |
 | `test_rounds_that_close_during_a_scan_get_its_limits`, in its only perturbed run | A complete round closes after the last receipt. Two sites still read it as open, got their receipts again, and were missing from the next round | The test waits for the close. No other test that was read uploads twice without a wait |
-| `test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation`, in its only perturbed run | A delayed loop had not stored the last endpoint list when the test killed the node, which then served the previous one | The test waits for the file |
+| `test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation`, in its only perturbed run | A delayed loop had not stored the last endpoint list when the test killed the node, which then served the previous one | The test first waited for the file, which hid [the defect](bugs/removed-node-serves-previous-list.md) |
 | `stored data lost` without a fault | A scrub or a read overlapped the deletion of an unreferenced blob. The node then incremented its storage epoch | The node remembers its latest deletions. A test forces both interleavings. A whole run showed the same message after deletions; the log of the first report no longer exists |
 | A trusted label 1 code beyond its guarantee, at a width of 52 codes | The label jumped by 117 codes, the longest step of 2.25 widths, from 10 codes above unanimous honest votes. The guarantee is two widths and 2 codes | None in the rule; it is a known issue with an expected failure |
 

@@ -19,5 +19,7 @@ def test_receipts_arrive_and_memory_is_bounded_under_every_misbehaviour_at_once(
     _, overloaded, _ = map(json.loads, result.stdout.splitlines())
     assert overloaded["missing_receipt_count"] == 0
     assert overloaded["exited_node_count"] == overloaded["loss_report_count"] == 0
+    # A machine that withholds the CPU for 5 s has a worker replaced, but none may exit by itself.
+    assert set(overloaded["worker_loss_reasons"]) <= {"it stopped answering"}
     assert overloaded["peak_memory_mib"] <= MAX_MEMORY_MIB
     assert {"poll 429", "upload 429"} <= overloaded["misbehaviour_responses"].keys()

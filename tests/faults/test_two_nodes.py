@@ -12,6 +12,7 @@ from tests.admin.disk_copies import declare_lost
 from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import start_small_network
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, create_predictions
+from tests.stored_files import replace_directory_with_file
 
 
 @pytest.mark.parametrize("redundancy", ["coded", "replicated"])
@@ -58,9 +59,8 @@ def test_closed_round_that_one_of_two_disks_blocks_is_published_with_a_third_nod
     with start_small_network(tmp_path, 2, spare_node_count=1) as network:
         cluster, operator = network.cluster, network.operator
         network.upload_round()
-        blobs_path = cluster.get_data_directory(1) / "blobs"
-        shutil.rmtree(blobs_path)
-        blobs_path.touch()  # Every write of a blob now fails with ENOTDIR.
+        # Every write of a blob now fails with ENOTDIR.
+        replace_directory_with_file(cluster.get_data_directory(1) / "blobs")
         operator.close_round(1)
         wait_until(lambda: "finding analyzed" in cluster.get_log_path(0).read_text())
 

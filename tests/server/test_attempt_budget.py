@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import shutil
 import time
 from contextlib import contextmanager
 from unittest.mock import Mock
@@ -16,6 +15,7 @@ from petrel.server.upload import attempt_budget
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.raw_http import RawConnection, format_digest
+from tests.stored_files import replace_directory_with_file
 
 # One attempt costs more than the shared budget gains in ten seconds.
 IMAGE_COUNT, FINDING_COUNT = 1_200_000, 20
@@ -52,8 +52,7 @@ def exhaust_shared_budget(cluster, name_prefix, node_index):
 def fail_fragment_writes(cluster):
     paths = [cluster.get_data_directory(index) / "fragments" for index in range(3)]
     for path in paths:
-        shutil.rmtree(path)
-        path.touch()
+        replace_directory_with_file(path)
     yield
     for path in paths:
         path.unlink()
