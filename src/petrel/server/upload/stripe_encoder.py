@@ -6,8 +6,10 @@ from tempfile import TemporaryFile
 from typing import BinaryIO
 
 import numpy as np
+from xxhash import xxh3_64
 
 from petrel.aggregation import create_vote_hasher
+from petrel.protocol.errors import NotDurableError
 from petrel.protocol.vote_formats import Indices
 from petrel.protocol.votes import Rows
 from petrel.server.upload.messages import StoragePlan
@@ -52,6 +54,7 @@ class StripeEncoder:
         self._buffers: list[Rows] = []
         """The padded ciphertexts of each stripe, unless they are in `_spill_file`."""
         self._spill_file: BinaryIO | None = None
+        self._spill_hasher = xxh3_64()
         self._shard_count = 0
 
     @property
@@ -95,9 +98,7 @@ class StripeEncoder:
         padded = self._buffers[-1].data[start:stop]
         self.upload.cipher.encrypt_padded(shard_index, self._build_plaintext(rows), padded)
         if self._spill_file is not None:
-            with translate_disk_errors():
-                self._spill_file.write(padded)
-            self._buffers.clear()
+            self._append_to_spill_file(padded)
 
     def list_vote_counts(self) -> list[int]:
         counts = iter(self._vote_counts.tolist())
@@ -107,21 +108,35 @@ class StripeEncoder:
         """Until the next batch, the other methods wait for the disk too."""
         filled_size = self._shard_count * self.upload.layout.padded_slice_size
         content = b"".join(buffer.data for buffer in self._buffers)
-        with translate_disk_errors():
-            self._spill_file = TemporaryFile(dir=self._temporary_directory)  # noqa: SIM115
-            self._spill_file.write(content if self._has_last_shard else content[:filled_size])
-        self._buffers.clear()
+        self._append_to_spill_file(content if self._has_last_shard else content[:filled_size])
 
     def encode_batch(self) -> list[EncodedStripe]:
         """Return the complete batch, and start the next. The last one ends with the sample."""
-        contents: Sequence[Slices] = self._buffers
-        if self._spill_file is not None:
-            with translate_disk_errors(), self._spill_file as file:
-                file.seek(0)
-                contents = [file.read(self._stripe_size) for _ in self._stripes]
+        file = self._spill_file
+        contents: Sequence[Slices] = self._buffers if file is None else self._read_spill_file(file)
         batch = [(s, s.code.encode(c)) for s, c in zip(self._stripes, contents, strict=True)]
         self._start_batch()
         return [*batch, self._encode_sample()] if self._has_last_shard else batch
+
+    def _append_to_spill_file(self, content: bytes | memoryview) -> None:
+        self._spill_hasher.update(content)
+        with translate_disk_errors():
+            if self._spill_file is None:
+                self._spill_file = TemporaryFile(dir=self._temporary_directory)  # noqa: SIM115
+            self._spill_file.write(content)
+        self._buffers.clear()
+
+    def _read_spill_file(self, file: BinaryIO) -> list[bytes]:
+        """Raises ApiError. Every holder would store damaged slices with valid checksums."""
+        with translate_disk_errors(), file:
+            file.seek(0)
+            contents = [file.read(self._stripe_size) for _ in self._stripes]
+        hasher = xxh3_64()
+        for content in contents:
+            hasher.update(content)
+        if hasher.digest() != self._spill_hasher.digest():
+            raise NotDurableError("a node's disk damaged the upload before its replication")
+        return contents
 
     def _build_plaintext(self, stored_rows: Rows) -> memoryview:
         if self.upload.layout.stored_row_count is None:
