@@ -14,7 +14,6 @@ from petrel.metadata.recovery import restoration
 from petrel.metadata.recovery.recoveries import HISTORY_ID_BYTES
 from petrel.metadata.rounds.queries import RoundRule
 from petrel.protocol.errors import UnavailableError
-from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.server.config import NodeConfig
 from petrel.storage.data_directory import DataDirectory
 
@@ -35,9 +34,9 @@ async def load_restore_plan(
             )
         plan = msgspec.msgpack.decode(content, type=restoration.RestorePlan)
         for batch in restoration.split_batches(plan):
-            await store.run_transaction(restoration.load_batch, batch)
+            await store.run_transaction(restoration.load_batch, plan, batch)
         history_id = secrets.token_hex(HISTORY_ID_BYTES)
-        for task in [*plan.task_losses, DEFAULT_TASK]:
+        for task in plan.list_tasks():
             await TaskStore(store, task).run_transaction(
                 restoration.finish_restore, plan, history_id, config.first_membership, rule, now
             )

@@ -69,6 +69,13 @@ class RestorePlan(msgspec.Struct, frozen=True):
     task_losses: dict[str, LostHistory] = {}
     """Like `lost`, for the tasks beside the default one."""
 
+    def list_tasks(self) -> list[str]:
+        """Return the order in which every node finishes the tasks."""
+        return [*self.task_losses, DEFAULT_TASK]
+
+    def get_lost_history(self, task: str) -> LostHistory:
+        return self.task_losses.get(task, self.lost)
+
 
 def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> bytes:
     skipped_prefixes = tuple(
@@ -154,9 +161,12 @@ def split_batches(plan: RestorePlan) -> list[dict[str, bytes]]:
     return batches
 
 
-def load_batch(transaction: Transaction, batch: dict[str, bytes]) -> None:
-    """Idempotent; any number of nodes may load the same plan at once."""
-    if transaction.get(records.CLUSTER) is None:
+def load_batch(transaction: Transaction, plan: RestorePlan, batch: dict[str, bytes]) -> None:
+    """Idempotent; any number of nodes may load the same plan at once.
+
+    Once any task is finished, every batch is loaded, and a repeat would undo that task's changes.
+    """
+    if not _is_task_finished(transaction.select_task(plan.list_tasks()[0]), plan):
         get_revision = transaction.snapshot.get_key_revision
         transaction.writes |= {key: value for key, value in batch.items() if not get_revision(key)}
 
@@ -171,11 +181,11 @@ def finish_restore(
 ) -> None:
     """Open the task's first round of the new history, once every batch is loaded. Idempotent.
 
-    The default task must come last.
+    The tasks must follow the order of `plan.list_tasks`.
     """
-    lost = plan.task_losses.get(transaction.snapshot.task, plan.lost)
-    if transaction.get(records.CLUSTER) or transaction.get(records.ROUNDS, lost.last_round + 1):
+    if _is_task_finished(transaction, plan):
         return
+    lost = plan.get_lost_history(transaction.snapshot.task)
     if transaction.snapshot.task == DEFAULT_TASK:
         transaction.put(records.CLUSTER, "", plan.cluster)
         transaction.put(records.MEMBERSHIP, "", membership)
@@ -186,3 +196,9 @@ def finish_restore(
     record_action(
         transaction, now, RESTORE_ACTOR, "backup.restore", history_id=history_id, **details
     )
+
+
+def _is_task_finished(transaction: Transaction, plan: RestorePlan) -> bool:
+    """The task's first new round stays in etcd at least until the cluster record exists."""
+    first_round = plan.get_lost_history(transaction.snapshot.task).last_round + 1
+    return bool(transaction.get(records.CLUSTER) or transaction.get(records.ROUNDS, first_round))
