@@ -5,6 +5,7 @@ import ssl
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 from ipaddress import IPv4Address
 from pathlib import Path
 
@@ -31,9 +32,15 @@ def resolve_bind_host(bind_host: str) -> str:
         return "0.0.0.0"
     family = socket.AF_INET6 if ":" in bind_host else socket.AF_INET
     try:
-        return str(socket.getaddrinfo(bind_host, None, family)[0][4][0])
+        return _resolve_once(bind_host, family)
     except (socket.gaierror, UnicodeError) as error:
         raise OSError(f"bind_host {bind_host!r} has no IP address: {error}") from error
+
+
+@cache
+def _resolve_once(host: str, family: socket.AddressFamily) -> str:
+    """A restarted etcd binds to the address of the node's other ports, also during a DNS outage."""
+    return str(socket.getaddrinfo(host, None, family)[0][4][0])
 
 
 def create_listening_socket(bind_host: str, port: int, backlog: int) -> socket.socket:

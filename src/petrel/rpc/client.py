@@ -1,7 +1,6 @@
 """The calling side of the peer API, as far as a byte worker needs it: fragment connections."""
 
 import asyncio
-import socket
 import ssl
 import time
 from collections.abc import KeysView, Mapping
@@ -18,6 +17,7 @@ from petrel.rpc.channel import open_channel
 from petrel.rpc.connection import Connection, Payload, start_connection
 from petrel.rpc.dispatch import MethodTable, decode_message
 from petrel.rpc.methods import ConnectionKind, Method, Reply, Request
+from petrel.rpc.resolver import resolve_host
 from petrel.rpc.tasks import spawn_task, translate_defects
 
 CONNECT_TIMEOUT_SECONDS = 3.0
@@ -170,13 +170,9 @@ async def open_connection(
     timeout_seconds: float | None = CONNECT_TIMEOUT_SECONDS,
 ) -> Connection:
     """Raises OSError. Only the side that opens a connection sends requests on it."""
-    loop = asyncio.get_running_loop()
     with ExitStack() as cleanup:
         async with asyncio.timeout(timeout_seconds):
-            try:
-                addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-            except UnicodeError as error:
-                raise OSError(f"host {host!r} is not a valid DNS name") from error
+            addresses = await resolve_host(host, port)
             peer_socket = cleanup.enter_context(await aiohappyeyeballs.start_connection(addresses))
             channel = await open_channel(peer_socket, context, host, kind)
         cleanup.pop_all()

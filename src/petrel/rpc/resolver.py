@@ -1,0 +1,42 @@
+"""DNS lookups of peers, of which none can delay another host's or the process's exit.
+
+A lookup cannot be cancelled, and libuv runs only two at a time, for every connection of the event
+loop. So each host has at most one pending lookup, in a thread of its own.
+"""
+
+import asyncio
+import socket
+import threading
+from concurrent.futures import Future
+
+from aiohappyeyeballs import AddrInfoType
+
+_lookups: dict[tuple[str, int], Future[list[AddrInfoType]]] = {}
+_known_addresses: dict[tuple[str, int], list[AddrInfoType]] = {}
+
+
+async def resolve_host(host: str, port: int) -> list[AddrInfoType]:
+    """Start a lookup, and wait for it only if none has succeeded yet. Raises OSError.
+
+    A changed address therefore applies from the second attempt on. TLS authenticates the peer, so
+    an outdated one only fails the first.
+    """
+    lookup = _lookups.get((host, port))
+    if lookup is None or lookup.done():
+        lookup = Future()
+        lookup.set_running_or_notify_cancel()  # A caller's timeout must not cancel it for others.
+        threading.Thread(target=_run_lookup, args=(host, port, lookup), daemon=True).start()
+        _lookups[host, port] = lookup
+    return _known_addresses.get((host, port)) or await asyncio.wrap_future(lookup)
+
+
+def _run_lookup(host: str, port: int, lookup: Future[list[AddrInfoType]]) -> None:
+    try:
+        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    except UnicodeError:
+        lookup.set_exception(OSError(f"host {host!r} is not a valid DNS name"))
+    except Exception as error:
+        lookup.set_exception(error)
+    else:
+        _known_addresses[host, port] = list(addresses)
+        lookup.set_result(list(addresses))
