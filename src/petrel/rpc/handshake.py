@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from petrel.rpc.addresses import PeerCertificates
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MAX_PROTOCOL_VERSION = 99
 ALPN_PREFIX = "petrel/"
 

@@ -23,20 +23,13 @@ class ScanJob(Struct, frozen=True):
     finding_index: int
 
 
-class ModelSource(Struct, frozen=True, array_like=True):
-    """The node that has fitted a finding's encrypted model, and the model's digest."""
-
-    finding_index: int
-    node_index: int
-    sha256: bytes
-
-
 class SelectionJob(Struct, frozen=True):
-    """The pass over all shards with `models`, of which the coordinator also has copies."""
+    """The pass over all shards for some findings."""
 
     key: ScanKey
     coordinator_index: int
-    models: tuple[ModelSource, ...]
+    model_nodes: dict[int, int]
+    """The node that has fitted each finding's model, by finding index."""
 
 
 class SearchJob(Struct, frozen=True):
@@ -64,9 +57,10 @@ class SearchOutcome(Struct, frozen=True):
 
 
 FIT_SCAN_MODEL = Method(22, ScanJob, bytes, 120, ConnectionKind.BULK)
-READ_SCAN_MODEL = Method(114, tuple[ScanKey, bytes], bytes, 30, ConnectionKind.BULK)
-"""By its SHA-256."""
+"""Returns the encrypted model, which a node fits only once."""
 SELECT_IMAGES = Method(20, tuple[SelectionJob, int], Empty, 300)
 """Adds the shard with that index to the node's selection."""
 READ_SELECTION = Method(21, SelectionRequest, Empty, 60, ConnectionKind.BULK)
 SEARCH_GROUPS = Method(23, SearchJob, SearchOutcome, 120)
+LIST_FOUND_GROUPS = Method(114, ScanKey, dict[int, bytes], 10)
+"""The encrypted results of the node's finished searches, by finding index."""

@@ -5,7 +5,7 @@ from petrel.rpc.connection import Payload
 from petrel.server.logs import bind_task_name
 from petrel.server.methods.collusion_scan import (
     FIT_SCAN_MODEL,
-    READ_SCAN_MODEL,
+    LIST_FOUND_GROUPS,
     READ_SELECTION,
     SEARCH_GROUPS,
     SELECT_IMAGES,
@@ -83,7 +83,7 @@ def _register_task_methods(services: TaskServices) -> None:
     peers.register_call(SELECT_IMAGES, services.publishing.scan_worker.select_images)
     peers.register_exchange(READ_SELECTION, services.publishing.scan_worker.read_selection)
     peers.register_call(FIT_SCAN_MODEL, services.publishing.scan_worker.fit_model)
-    peers.register_call(READ_SCAN_MODEL, services.publishing.scan_worker.read_model)
+    peers.register_call(LIST_FOUND_GROUPS, services.publishing.scan_worker.list_found_groups)
     peers.register_call(SEARCH_GROUPS, services.publishing.scan_worker.search_groups)
     peers.register_exchange(STORE_TEACHER_SLICE, services.publishing.round_jobs.store_slice)
     peers.register_call(SYNC_TEACHER, services.publishing.round_jobs.sync_teacher)

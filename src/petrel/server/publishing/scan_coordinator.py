@@ -1,11 +1,9 @@
 """The collusion scan of a round: before its uploads are deleted, and before any first release."""
 
 import asyncio
-import hashlib
 from collections.abc import Awaitable, Callable, Set
 from dataclasses import dataclass, field
 from math import ceil
-from typing import Any
 
 import structlog
 from prometheus_client import Counter, disable_created_metrics
@@ -22,19 +20,19 @@ from petrel.metadata.rounds.queries import get_finding_keys
 from petrel.metadata.teachers import collusion_scans
 from petrel.protocol.errors import ApiError, ConflictError, UnavailableError
 from petrel.rpc.peers import Peers
-from petrel.rpc.tasks import spawn_task, translate_defects
+from petrel.rpc.tasks import FanOut, spawn_task, translate_defects
 from petrel.server.methods.collusion_scan import (
     FIT_SCAN_MODEL,
+    LIST_FOUND_GROUPS,
     SEARCH_GROUPS,
     SELECT_IMAGES,
-    ModelSource,
     ScanJob,
     ScanKey,
     SearchJob,
     SelectionJob,
 )
 from petrel.server.node_load import NodeLoad
-from petrel.server.publishing.dispatch import Job, dispatch_findings, dispatch_shards
+from petrel.server.publishing.dispatch import dispatch_findings, dispatch_shards
 from petrel.server.publishing.limited_groups import (
     LimitedGroup,
     add_groups,
@@ -88,15 +86,13 @@ def _split_findings(workspace: RoundWorkspace, scans: dict[int, FindingScan]) ->
 
 @dataclass
 class _Progress:
-    """The dictionaries are by finding index."""
-
     key: ScanKey
     failure_count: int = 0
     finished_job_count: int = 0
     failed_nodes: set[int] = field(default_factory=set)
     """Their selections could not be read, so the next attempts use other nodes."""
-    models: dict[int, tuple[ModelSource, bytes]] = field(default_factory=dict)
     groups: dict[int, list[FoundGroup]] = field(default_factory=dict)
+    """By finding index."""
 
 
 class ScanCoordinator:
@@ -182,6 +178,7 @@ class ScanCoordinator:
 
         scan = spawn_task(self._scan_findings(progress, findings))
         end = spawn_task(wait_for_end_or_stall())
+        error_type: type[UnavailableError | ConflictError] = UnavailableError
         try:
             await asyncio.wait([scan, end], return_when=asyncio.FIRST_COMPLETED)
             if scan.done():
@@ -190,6 +187,9 @@ class ScanCoordinator:
             outcome, reason = "timed_out", f"no result in {TIMEOUT_SECONDS} s"
         except ApiError as error:
             outcome, reason = "failed", error.detail
+            if isinstance(error, ConflictError):
+                # It demotes no coordinator, which would start another concurrent attempt.
+                error_type = ConflictError
         finally:
             scan.cancel()
             end.cancel()
@@ -203,21 +203,31 @@ class ScanCoordinator:
         if progress.failure_count >= ALERT_FAILURE_COUNT and not is_recorded:
             await store.run_transaction(collusion_scans.record_scan_failure, failure)
         await asyncio.sleep(RETRY_DELAY_SECONDS)
-        raise UnavailableError(f"the collusion scan of round {number} failed: {reason}")
+        raise error_type(f"the collusion scan of round {number} failed: {reason}")
 
     async def _scan_findings(self, progress: _Progress, selected_findings: Set[int]) -> None:
         with translate_defects("the scan"):
             workspace, scans = await self._worker.load_scans(progress.key)
             scans = {index: scans[index] for index in scans.keys() & selected_findings}
+            await self._collect_found_groups(progress, scans.keys())
             for findings in _split_findings(workspace, scans):
-                await self._scan_batch(workspace, findings, progress)
+                if unfinished := [index for index in findings if index not in progress.groups]:
+                    await self._scan_batch(workspace, unfinished, progress)
+
+    async def _collect_found_groups(self, progress: _Progress, findings: Set[int]) -> None:
+        """Add the searches that the nodes have finished, for this coordinator or another."""
+        key, nodes = progress.key, self._peers.list_operational_nodes()
+        calls = FanOut({i: self._peers.call(i, LIST_FOUND_GROUPS, key) for i in nodes})
+        await calls.wait_for_all(LIST_FOUND_GROUPS.timeout_seconds)
+        for found_groups in calls.results.values():
+            for index in found_groups.keys() & findings:
+                sealed = found_groups[index]
+                progress.groups[index] = self._worker.unseal_value(key, sealed, list[FoundGroup])
 
     async def _scan_batch(
         self, workspace: RoundWorkspace, findings: list[int], progress: _Progress
     ) -> None:
-        """Take the steps that `progress` lacks for `findings`, in one pass over the shards."""
-        if progress.groups.keys() >= set(findings):
-            return
+        """Add the groups of `findings` to `progress`, in one pass over the shards."""
         key, peers, placement = progress.key, self._peers, workspace.plan.placement
         operational_nodes = set(peers.list_operational_nodes())
         if len(operational_nodes - progress.failed_nodes) < placement.membership.copy_count:
@@ -226,15 +236,10 @@ class ScanCoordinator:
         core_count = workspace.budget.core_count if self._load.is_scan_urgent else 1
         job_count = min(core_count, _count_fitting_searches(workspace))
 
-        async def finish_findings(finished: dict[int, Any], run_job: Job[None]) -> None:
-            jobs = set(findings).difference(finished)
-            await dispatch_findings(nodes, workspace, jobs, job_count, run_job)
-
-        async def fit_model(node_index: int, index: int) -> None:
-            model = await peers.call(node_index, FIT_SCAN_MODEL, ScanJob(key, index))
-            source = ModelSource(index, node_index, hashlib.sha256(model).digest())
-            progress.models.setdefault(index, (source, model))
+        async def fit_model(node_index: int, index: int) -> int:
+            await peers.call(node_index, FIT_SCAN_MODEL, ScanJob(key, index))
             progress.finished_job_count += 1
+            return node_index
 
         async def search_groups(node_index: int, index: int) -> None:
             job = SearchJob(key, index, shards_by_node)
@@ -247,14 +252,12 @@ class ScanCoordinator:
             progress.finished_job_count += 1
 
         timer = StageTimer()
-        await finish_findings(progress.models, fit_model)
+        model_nodes = await dispatch_findings(nodes, workspace, findings, job_count, fit_model)
         timer.end_stage("models")
-        workspace.scan_models |= {source.sha256: each for source, each in progress.models.values()}
-        sources = tuple(progress.models[index][0] for index in findings)
-        selection_job = SelectionJob(key, peers.node_index, sources)
+        selection_job = SelectionJob(key, peers.node_index, model_nodes)
         shards_by_node = await self._select_images(workspace, selection_job, nodes, progress)
         timer.end_stage("selection")
-        await finish_findings(progress.groups, search_groups)
+        await dispatch_findings(nodes, workspace, findings, job_count, search_groups)
         timer.end_stage("search")
         durations = timer.get_log_fields()
         logger.info("findings scanned", round=key.round_number, count=len(findings), **durations)

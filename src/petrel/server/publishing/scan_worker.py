@@ -1,7 +1,6 @@
 """A node's jobs in a collusion scan: a finding's model, a shard's images, a finding's search."""
 
 import asyncio
-import hashlib
 import io
 from collections import ChainMap
 from collections.abc import Mapping
@@ -28,7 +27,7 @@ from petrel.aggregation.collusion_scan.selection import (
     select_votes,
 )
 from petrel.etcd.store import MetadataStore
-from petrel.protocol.errors import ApiError, NotFoundError
+from petrel.protocol.errors import ApiError, ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.rpc.connection import Payload
@@ -37,9 +36,8 @@ from petrel.rpc.peers import Peers
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.methods.collusion_scan import (
-    READ_SCAN_MODEL,
+    FIT_SCAN_MODEL,
     READ_SELECTION,
-    ModelSource,
     ScanJob,
     ScanKey,
     SearchJob,
@@ -68,8 +66,9 @@ class _SelectionReadError(Exception):
 class ScanWorker:
     """Every method raises ApiError, and every result is encrypted.
 
-    Selections stay in memory, so a scan's next attempt repeats no finished shard. Each
-    finding's are read by the node that searches it, so no node holds those of all nodes.
+    Models, selections and groups stay in memory, and none depends on the coordinator that asked
+    for it. So neither a later attempt nor a concurrent one repeats or discards finished work. Each
+    finding's selections are read by the node that searches it, so no node holds those of all nodes.
     """
 
     def __init__(
@@ -87,38 +86,32 @@ class ScanWorker:
         self._blobs = blobs
         self._keyring = keyring
         self._load = load
-        self._starts = SingleFlight[SelectionJob, ScanProgress]()
+        self._starts = SingleFlight[tuple[ScanKey, frozenset[int]], ScanProgress]()
+        self._searches = SingleFlight[ScanJob, SearchOutcome]()
         self._background_lock = asyncio.Lock()
 
     async def load_scans(self, key: ScanKey) -> tuple[RoundWorkspace, dict[int, FindingScan]]:
         """Return the scans by finding index."""
-        require_algorithm_version(key.algorithm_version)
-        state: RoundState = "closed" if key.precedes_publication else "published"
-        workspace = await self._workspaces.open_workspace(key.round_number, state)
+        workspace = await self._open_workspace(key)
         return workspace, await workspace.scans.run(key, partial(self._plan_scans, workspace, key))
 
     async def fit_model(self, job: ScanJob) -> bytes:
         workspace, scans = await self.load_scans(job.key)
-        model = await workspace.run_on_sample(
-            job.finding_index, _fit_model, scans[job.finding_index]
-        )
-        sealed = self._seal_value(job.key, model)
-        workspace.scan_models[hashlib.sha256(sealed).digest()] = sealed
-        return sealed
 
-    async def read_model(self, request: tuple[ScanKey, bytes]) -> bytes:
-        key, sha256 = request
-        workspace, _ = await self.load_scans(key)
-        if sha256 not in workspace.scan_models:
-            raise NotFoundError(f"no such model of the scan of round {key.round_number}")
-        return workspace.scan_models[sha256]
+        async def fit_and_seal_model() -> bytes:
+            index = job.finding_index
+            model = await workspace.run_on_sample(index, _fit_model, scans[index])
+            return self._seal_value(job.key, model)
+
+        return await workspace.scan_models.run(job, fit_and_seal_model)
 
     async def select_images(self, request: tuple[SelectionJob, int]) -> Empty:
         job, shard_index = request
         workspace, _ = await self.load_scans(job.key)
         progress = workspace.scan_progress
-        if progress is None or progress.job != job:
-            progress = await self._starts.run(job, partial(self._start_selection, job))
+        if progress is None or not progress.has_findings(job.key, job.model_nodes):
+            batch = job.key, frozenset(job.model_nodes)
+            progress = await self._starts.run(batch, partial(self._start_selection, job))
         await progress.shard_runs.run(shard_index, partial(self._scan_shard, progress, shard_index))
         return Empty()
 
@@ -129,13 +122,16 @@ class ScanWorker:
         key = request.key
         workspace, _scans = await self.load_scans(key)
         progress = workspace.scan_progress
+        replacement_error = ConflictError(
+            f"the selection of round {key.round_number} on node {self._peers.node_index} has been "
+            "replaced"
+        )
         if (
             not progress
-            or progress.job.key != key
+            or not progress.has_findings(key, [request.finding_index])
             or not request.shard_indices <= progress.shard_indices
-            or request.finding_index not in progress.selections
         ):
-            raise NotFoundError(f"no finished scan of round {key.round_number}")
+            raise replacement_error
         if not request.shard_indices <= progress.served[0]:
             progress.served = progress.shard_indices, progress.selections
         parts = progress.served[1][request.finding_index]
@@ -146,20 +142,36 @@ class ScanWorker:
                 return self._seal_value(key, scores)
             images = self.unseal_value(key, request.sealed_images, np.ndarray)
             if not np.isin(images, scores.image_indices).all():
-                raise NotFoundError(f"the selection of round {key.round_number} has been replaced")
+                raise replacement_error
             return self._seal_value(key, select_votes(parts, images))
 
         return Empty(), [await run_on_cpu(build_reply)]
 
     async def search_groups(self, job: SearchJob) -> SearchOutcome:
         workspace, scans = await self.load_scans(job.key)
-        index = job.finding_index
-        try:
-            selection = await self._fetch_selection(job, len(scans[index].rows))
-        except _SelectionReadError as error:
-            return SearchOutcome(failed_node=error.args[0])
-        groups = await workspace.run_on_sample(index, _search_groups, scans[index], selection)
-        return SearchOutcome(self._seal_value(job.key, groups))
+        index, finding = job.finding_index, ScanJob(job.key, job.finding_index)
+
+        async def search_and_keep_groups() -> SearchOutcome:
+            if finding not in workspace.found_groups:
+                scan = scans[index]
+                try:
+                    selection = await self._fetch_selection(job, len(scan.rows))
+                except _SelectionReadError as error:
+                    return SearchOutcome(failed_node=error.args[0])
+                groups = await workspace.run_on_sample(index, _search_groups, scan, selection)
+                workspace.found_groups[finding] = self._seal_value(job.key, groups)
+            return SearchOutcome(workspace.found_groups[finding])
+
+        return await self._searches.run(finding, search_and_keep_groups)
+
+    async def list_found_groups(self, key: ScanKey) -> dict[int, bytes]:
+        found_groups = (await self._open_workspace(key)).found_groups
+        return {job.finding_index: found_groups[job] for job in found_groups if job.key == key}
+
+    async def _open_workspace(self, key: ScanKey) -> RoundWorkspace:
+        require_algorithm_version(key.algorithm_version)
+        state: RoundState = "closed" if key.precedes_publication else "published"
+        return await self._workspaces.open_workspace(key.round_number, state)
 
     async def _fetch_selection(self, job: SearchJob, site_count: int) -> Selection:
         """Merge the nodes' scores first, so that only the votes of the kept images are sent."""
@@ -173,6 +185,8 @@ class ScanWorker:
             )
             try:
                 _, payload = await self._peers.exchange(node_index, READ_SELECTION, request)
+            except ConflictError:
+                raise  # The node has answered, so the next attempt may use it again.
             except ApiError as error:
                 raise _SelectionReadError(node_index) from error
             return await run_on_cpu(self.unseal_value, job.key, payload, type_)
@@ -211,16 +225,17 @@ class ScanWorker:
         """Each model comes from the node that fitted it, so no node sends all to every other."""
         workspace, scans = await self.load_scans(job.key)
 
-        async def load_step(source: ModelSource) -> tuple[int, tuple[FindingScan, ScanModel]]:
-            index, request = source.finding_index, (job.key, source.sha256)
+        async def load_step(index: int) -> tuple[int, tuple[FindingScan, ScanModel]]:
+            request = ScanJob(job.key, index)
             try:
-                sealed = await self._peers.call(source.node_index, READ_SCAN_MODEL, request)
+                sealed = await self._peers.call(job.model_nodes[index], FIT_SCAN_MODEL, request)
             except ApiError:
-                sealed = await self._peers.call(job.coordinator_index, READ_SCAN_MODEL, request)
+                sealed = await self._peers.call(job.coordinator_index, FIT_SCAN_MODEL, request)
             return index, (scans[index], self.unseal_value(job.key, sealed, ScanModel))
 
-        steps = dict(await asyncio.gather(*map(load_step, job.models)))
-        workspace.scan_progress = progress = ScanProgress(job, await run_on_cpu(SharedValue, steps))
+        steps = dict(await asyncio.gather(*map(load_step, job.model_nodes)))
+        progress = ScanProgress(job.key, frozenset(steps), await run_on_cpu(SharedValue, steps))
+        workspace.scan_progress = progress
         return progress
 
     async def _scan_shard(self, progress: ScanProgress, shard_index: int) -> None:
@@ -234,7 +249,7 @@ class ScanWorker:
                 await stack.enter_async_context(self._background_lock)
                 if self._load.is_scan_urgent:
                     await stack.aclose()
-            workspace, _ = await self.load_scans(progress.job.key)  # It raises after the scan.
+            workspace, _ = await self.load_scans(progress.key)  # It raises after the scan.
             images = workspace.plan.geometry.get_image_range(shard_index)
             parts = await workspace.run_on_tile(shard_index, _select_images, images, progress.steps)
         async with progress.merge_lock:

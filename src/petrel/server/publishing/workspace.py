@@ -1,7 +1,7 @@
 """All that a node keeps in memory for a closed round, and the one place that evicts it."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
@@ -20,7 +20,7 @@ from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.server.concurrency import TaskCache
 from petrel.server.fragments.tiles import TileReader, UploadSet
-from petrel.server.methods.collusion_scan import ScanKey, SelectionJob
+from petrel.server.methods.collusion_scan import ScanJob, ScanKey
 from petrel.server.methods.publishing import AnalysisRequest, BuildKey
 from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.closed_round import ClosedRound, apply_closure, load_closed_round
@@ -38,9 +38,10 @@ MAX_STANDBY_REMOTE_FRACTION = 0.05
 
 @dataclass
 class ScanProgress:
-    """A node's selection from the shards that it has scanned with one batch of models."""
+    """A node's selection from the shards that it has scanned for one batch of findings."""
 
-    job: SelectionJob
+    key: ScanKey
+    finding_indices: frozenset[int]
     steps: SharedValue[dict[int, tuple[FindingScan, ScanModel]]]
     shard_runs: TaskCache[int, None] = field(default_factory=TaskCache)
     shard_indices: frozenset[int] = frozenset()
@@ -49,6 +50,9 @@ class ScanProgress:
     served: tuple[frozenset[int], dict[int, list[Selection]]] = (frozenset(), {})
     """Both fields as a search first read them. A repeated shard may finish between its reads."""
     merge_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    def has_findings(self, key: ScanKey, finding_indices: Iterable[int]) -> bool:
+        return self.key == key and self.finding_indices.issuperset(finding_indices)
 
 
 @dataclass
@@ -64,8 +68,9 @@ class RoundWorkspace:
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
     scans: TaskCache[ScanKey, dict[int, FindingScan]] = field(default_factory=TaskCache)
-    scan_models: dict[bytes, bytes] = field(default_factory=dict)
-    """Encrypted, by their SHA-256."""
+    scan_models: TaskCache[ScanJob, bytes] = field(default_factory=TaskCache)
+    """Encrypted, like `found_groups`."""
+    found_groups: dict[ScanJob, bytes] = field(default_factory=dict)
     scan_progress: ScanProgress | None = None
     is_evicted: bool = False
 
