@@ -55,6 +55,9 @@ class Aggregator:
     opened it. These five may be reassigned between rounds.
     """
 
+    _min_contributors = 0
+    """That of the last teacher."""
+
     def __init__(
         self,
         site_count: int,
@@ -122,7 +125,7 @@ class Aggregator:
             )
         if not has_state:
             state = estimate_state(get_teacher_codes(state), get_teacher_codes(state, True))
-        self._state = state
+        self._state, self._min_contributors = state, (restored or self)._min_contributors
         self.version += 1
 
     def change_proxy_set(
@@ -308,12 +311,15 @@ class Aggregator:
             )
             state[shard] = project_state(state[shard], inputs.settings)
         if not inputs.part.is_whole:
-            is_withdrawn = partial_rounds.select_withdrawn_findings(self.rosters, self.settings)
+            is_withdrawn = partial_rounds.select_withdrawn_findings(
+                self.rosters, self.settings, self._min_contributors
+            )
             part_rows = list_part_rows(inputs.part, len(self._state))
             state = partial_rounds.merge_part_state(self._state, part_rows, state, is_withdrawn)
         last_round = inputs.round_number + self.settings.exclusion_round_count * inputs.part.count
         self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
+        self._min_contributors = self.settings.min_contributors
         self.version += 1
 
     def _list_new_limits(self, inputs: RoundInputs) -> list[tuple[int, int]]:

@@ -89,12 +89,16 @@ def limit_shard_size(settings: AggregationSettings, part: Part) -> AggregationSe
     return replace(settings, shard_cell_count=max(1, settings.shard_cell_count // divisor))
 
 
-def select_withdrawn_findings(rosters: Mask, settings: AggregationSettings) -> Mask:
-    """Return the findings whose `rosters` [site, finding] are too short for any label.
+def select_withdrawn_findings(
+    rosters: Mask, settings: AggregationSettings, parent_min_contributors: int
+) -> Mask:
+    """Return the findings whose labels of the other parts may have too few contributors.
 
-    The classes of an image are withheld together.
+    Those are the ones with too short `rosters` [site, finding], or all if the minimum has risen
+    since the parent version, whose state has no vote counts. Classes are withheld together.
     """
     is_short = rosters.sum(axis=0) < settings.min_contributors
+    is_short |= settings.min_contributors > parent_min_contributors
     return np.asarray(is_short | (settings.has_classes and is_short.any()))
 
 

@@ -8,7 +8,6 @@ import numpy as np
 from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.inputs import ALGORITHM_VERSION, COMPATIBLE_ALGORITHM_VERSIONS
 from petrel.aggregation.levels import Mask
-from petrel.aggregation.partial_rounds import select_withdrawn_findings
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Closure, Round, SavedUpload
@@ -32,8 +31,8 @@ class ClosedRound:
     round: Round
     uploads: list[SavedUpload]
     inputs: RoundInputs
-    is_withdrawn: Mask | None = None
-    """[finding], in a partial round: the other parts lose their labels too."""
+    rosters: Mask | None = None
+    """[enrolled site, finding], in a partial round."""
 
     def has_inputs_of(self, other: "ClosedRound") -> bool:
         """Return whether every finding has the same analysis in both, for one parent version."""
@@ -99,7 +98,7 @@ def apply_closure(
     if round_.part.is_whole:
         return ClosedRound(round_, ordered, inputs)
     rosters = _unpack_masks([int(m, 16) for m in closure.roster_masks.values()], finding_count)
-    return ClosedRound(round_, ordered, inputs, select_withdrawn_findings(rosters, inputs.settings))
+    return ClosedRound(round_, ordered, inputs, rosters)
 
 
 def _unpack_masks(masks: list[int], finding_count: int) -> Mask:

@@ -15,6 +15,7 @@ import structlog
 from petrel import aggregation
 from petrel.aggregation.collusion_scan.first_releases import add_limits
 from petrel.aggregation.inputs import ALGORITHM_VERSION
+from petrel.aggregation.partial_rounds import select_withdrawn_findings
 from petrel.aggregation.state import State
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
@@ -227,15 +228,25 @@ class RoundJobs:
         )
         plan, pool, state = workspace.plan, workspace.tiles.pool, np.hstack(parts)
         settings = workspace.closed.inputs.settings
-        if (is_withdrawn := workspace.closed.is_withdrawn) is None:
+        if (rosters := workspace.closed.rosters) is None:
             return await pool.run_job(computations.encode_shard, state, cells, settings)
         parent = await self._parents.load_state(key.parent_version, plan.proxy_set.number)
+        parent_minimum = self._get_min_contributors(key.parent_version)
+        is_withdrawn = select_withdrawn_findings(rosters, settings, parent_minimum)
         strata = plan.teacher_geometry.get_image_range(shard_index)
         rows = plan.get_set_rows(np.arange(images.start, images.stop)) - strata.start
         cells = parent.cells[strata.start : strata.stop]
         return await pool.run_job(
             computations.encode_strata, state, cells, settings, rows, is_withdrawn
         )
+
+    def _get_min_contributors(self, version_number: int) -> int:
+        """Return 0 if there is no version, or if its manifest does not state the setting."""
+        version = self._store.snapshot.get(records.VERSIONS, version_number)
+        if version is None and version_number:
+            raise ConflictError(f"version {version_number} is no longer the latest one")
+        settings = version.manifest.privacy_settings if version else {}
+        return int(settings.get("aggregation.min_contributors", 0))
 
     async def _load_shard_inputs(
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
