@@ -57,9 +57,9 @@ def close_round(client: OperatorClient, round_number: int | None, allow_empty: b
         round_number = client.get_current_round().round
     if not allow_empty and client.forecast_round(round_number).loses_all_labels:
         raise click.ClickException(
-            f"round {round_number} stays open: no sampled cell has a quorum of votes that pass "
-            "screening, so a version without trusted labels would replace the latest one. Wait "
-            "for the sites that `petrel round show` lists, or pass --allow-empty"
+            f"round {round_number} stays open: on every finding, or on one class, no quorum of "
+            "votes agrees, so a version without trusted labels would replace the latest one. "
+            "Wait for the sites that `petrel round show` lists, or pass --allow-empty"
         )
     report = client.close_round(round_number)
     return report, format_round(report)

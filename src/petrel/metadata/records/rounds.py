@@ -105,10 +105,12 @@ class Round(Struct, frozen=True):
 
 
 class Screening(Struct, frozen=True):
-    """At least `min_uploads` uploads pass screening, or a round with all receipts may close."""
+    """The uploads permit a close if `round.min_uploads` is at most `min_uploads`."""
 
     round_number: int
     min_uploads: int
+    may_lose_labels: bool = False
+    """Whether they do so even if the version loses all trusted labels."""
 
 
 class Closure(Struct, frozen=True):

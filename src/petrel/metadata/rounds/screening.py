@@ -64,8 +64,11 @@ def record_screening(
         transaction.put(records.ROUNDS, round_.number, extended)
 
 
-def delete_outdated_screening(transaction: Transaction, round_number: int) -> None:
-    """Record that the uploads no longer pass, so that late ones get their window. Idempotent."""
+def delete_screening(transaction: Transaction, revision: int) -> None:
+    """Record that the uploads no longer pass, so that late ones get their window. Idempotent.
+
+    A result that was recorded after `revision` stays.
+    """
     transaction.require_unchanged(records.SCREENING)
-    if has_outdated_screening(transaction.snapshot, round_number):
+    if 0 < transaction.snapshot.get_revision(records.SCREENING) <= revision:
         transaction.delete(records.SCREENING, "")

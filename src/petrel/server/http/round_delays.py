@@ -115,10 +115,11 @@ def _find_overdue_remedy(
             "The cluster has not finished screening the uploads. If that lasts, start every "
             "missing node, or else read the nodes' logs."
         )
-    if not screening.quorum_count:
+    if screening.loses_all_labels or not screening.quorum_count:
+        cells = "cell of one class" if screening.quorum_count else "cell"
         return (
-            "On no sampled cell does a quorum of votes agree, so a version would have no trusted "
-            f"label. Ask the missing sites to upload; {listing}"
+            f"On no sampled {cells} does a quorum of votes agree, so a version would have no "
+            f"trusted label. Ask the missing sites to upload; {listing}"
         )
     if findings := list_awaited_findings(snapshot, screening):
         return (

@@ -7,7 +7,7 @@ from datetime import timedelta
 import structlog
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Transaction
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.records import Round, Screening
 from petrel.metadata.rounds import transitions
@@ -20,7 +20,7 @@ from petrel.metadata.rounds.queries import (
 )
 from petrel.metadata.rounds.schedule import get_window
 from petrel.metadata.rounds.screening import (
-    delete_outdated_screening,
+    delete_screening,
     get_screening_revision,
     has_outdated_screening,
     has_screened_uploads,
@@ -94,6 +94,11 @@ class Scheduler:
         transitions.advance_schedule(dry_run, rule, estimate)
         if dry_run.has_writes:
             timer, round_ = StageTimer(), get_newest_round(dry_run.snapshot)
+            is_close = bool(dry_run.get_writes(records.CLOSURES))
+            if is_close and await self._has_screening_become_wrong(dry_run.snapshot, round_):
+                await self._store.run_transaction(delete_screening, dry_run.snapshot.revision)
+                return
+            timer.end_stage("forecast")
             observation = await self._monitor.observe_cluster()
             timer.end_stage("observation")
             await self._store.run_transaction(transitions.advance_schedule, rule, observation)
@@ -104,6 +109,15 @@ class Scheduler:
                 seconds_past_deadline=round((estimate.now - round_.deadline).total_seconds(), 3),
                 **timer.get_log_fields(),
             )
+
+    async def _has_screening_become_wrong(self, snapshot: Snapshot, round_: Round) -> bool:
+        """A quorum only grows, but uploads after the screening can dispute a finding."""
+        screening = snapshot.get(records.SCREENING)
+        return (
+            not has_all_receipts(snapshot, round_.number)
+            and not (screening and screening.may_lose_labels)
+            and await self.screener.loses_all_labels(snapshot, round_)
+        )
 
     async def screen_uploads(self) -> None:
         """Record whether the uploads permit a close. Which ones pass is never stored."""
@@ -121,14 +135,15 @@ class Scheduler:
                 return
             result = await self.screener.screen_round(snapshot, round_)
             if permits_close(snapshot, round_, result, now := self._monitor.get_time()):
-                screening = Screening(round_.number, min_uploads)
+                may_lose_labels = result.loses_all_labels or result.is_minimum_below_quorum
+                screening = Screening(round_.number, min_uploads, may_lose_labels)
                 await self._store.run_transaction(
                     record_screening, screening, get_screening_revision(snapshot), now
                 )
                 return
         pause_seconds = SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at)
         if has_outdated_screening(snapshot, round_.number):
-            await self._store.run_transaction(delete_outdated_screening, round_.number)
+            await self._store.run_transaction(delete_screening, snapshot.revision)
         if upload_count >= min_uploads and inputs != self._failed_inputs:
             self._failed_inputs, self._failed_at = inputs, time.monotonic()
             logger.info("too few uploads pass screening", round=round_.number)

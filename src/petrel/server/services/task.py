@@ -35,8 +35,9 @@ class TaskServices:
             uploads.gateway.record_outage,
         )
         worker = ScreeningWorker(store, catalog.planner, core.tiles, core.keyring)
+        screener = Screener(peers, catalog.planner, publishing.parents, worker)
         self.scheduler = scheduler = Scheduler(
-            store, self.schedule_monitor, catalog.planner, Screener(peers, catalog.planner, worker)
+            store, self.schedule_monitor, catalog.planner, screener
         )
         self.coordinator = Coordinator(
             peers,

@@ -1,0 +1,36 @@
+# A sample without a positive kept a round open for ever
+
+A model that tested the teacher found it on 9c76ab69.
+
+## How it showed
+
+A task had one finding at a prevalence of 0.3%, 20 parts and one absent site. For 22% of the parts the sample had no positive, and such a round never closed. `round abandon` passed the same part on, and `round close` wrongly said that all labels would be lost.
+
+## Cause
+
+No upload passes screening on a sample of independent noise, and a deadline waited for `round.min_uploads` passing uploads, which more sites could not supply. The forecast of `round close` read the coverage of all parts.
+
+## Fix
+
+Screening exists to show that `round.min_uploads` uploads are honest. Once the uploads exceed that by the fault budget, counting shows the same. With enough uploads by either proof, the deadline now ends the wait in three cases, and the round closes one window later:
+
+- It has no trusted labels to lose.
+- Every missing site may be faulty. Otherwise faulty sites could hold it open by withholding a class or by causing a dispute.
+- The missing sites could not complete a quorum, even if all of them uploaded.
+
+The last two publish a version that withholds the round's labels, as a complete round with those votes would.
+
+| Option | Outcome |
+|---|---|
+| Pass an upload whose site passed on the previous part | Rejected: which sites pass is deliberately never stored, and whole rounds would still stall |
+| Let `round abandon` skip the part | Rejected: it needs an operator in every cycle, and discards receipts |
+
+A round with a failed screening and fewer than `round.min_uploads` plus the fault budget uploads still waits, because it cannot be told from one that faulty sites have filled. `round close` ends it.
+
+## Cost
+
+An unlucky round takes one more window.
+
+## Test
+
+`test_sample_on_which_no_sites_agree_holds_no_round_open` and `test_missing_sites_that_may_be_faulty_get_one_more_window` in `tests/admin/test_close_forecast.py`.
