@@ -42,22 +42,15 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
         rows = [(node["endpoint"], node["detail"] or node["state"]) for node in nodes]
         table = format_table(["Endpoint", "State"], rows)
         raise click.ClickException(f"{error}\n{table}") from error
-    if wait_seconds is not None and not _is_healthy(status):
+    if wait_seconds is not None and not _are_nodes_ready(status):
         raise click.ClickException(
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
             f"{_format_nodes(status.nodes)}"
         )
-    diverged = [node.index for node in status.nodes if node.is_diverged or node.branch_directory]
-    full = [node.index for node in status.nodes if node.is_disk_full]
-    if (diverged or full or status.fork) and click.get_current_context().params["as_json"]:
-        print_json(status)
-    if diverged or full:
-        cause = "hold commits that the cluster lacks" if diverged else "have a full disk"
-        raise click.ClickException(
-            f"nodes {diverged or full} {cause}\n{_format_nodes_and_problems(status)}"
-        )
-    if status.fork:
-        raise click.ClickException(f"publication has stopped\n{_format_nodes_and_problems(status)}")
+    if failure := _find_failure(status):
+        if click.get_current_context().params["as_json"]:
+            print_json(status)
+        raise click.ClickException(f"{failure}\n{_format_nodes_and_problems(status)}")
     sections = [
         _format_nodes(status.nodes),
         *([format_regions(status.regions)] if status.regions else []),
@@ -70,7 +63,26 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
     return status, "\n\n".join(sections)
 
 
+def _find_failure(status: ClusterStatus) -> str | None:
+    """Return why the command must exit with 1."""
+    if diverged := [n.index for n in status.nodes if n.is_diverged or n.branch_directory]:
+        return f"nodes {diverged} hold commits that the cluster lacks"
+    if full := [node.index for node in status.nodes if node.is_disk_full]:
+        return f"nodes {full} have a full disk"
+    if status.fork:
+        return "publication has stopped"
+    if forked := [task.name for task in status.tasks if task.has_fork and not task.closed_at]:
+        return f"publication has stopped in the tasks {forked}"
+    if unwitnessed := [node.index for node in status.nodes if node.witness_error]:
+        return f"nodes {unwitnessed} cannot use the witness"
+    return None
+
+
 def _is_healthy(status: ClusterStatus) -> bool:
+    return _are_nodes_ready(status) and not any(node.witness_error for node in status.nodes)
+
+
+def _are_nodes_ready(status: ClusterStatus) -> bool:
     return all(node.state == "ready" and not node.pending_repair_count for node in status.nodes)
 
 

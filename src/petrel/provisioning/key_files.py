@@ -72,10 +72,14 @@ def rotate_keys(
         for task in other_tasks:
             with client.connect_to_task(task) as task_client:
                 _find_next_round(task_client, unfinished_key)
-        generation = _commit_generation(cluster_path, client, unfinished_key)
+        if next_round := _find_next_round(client, unfinished_key):
+            pair = _prepare_rotation(cluster_path, client, unfinished_key, next_round - 1)
+        else:
+            pair = _find_pair(cluster_path, client.list_key_generations()[-1])
+        generation = _commit_generation(cluster_path, client, pair)
         for task in other_tasks:
             with client.connect_to_task(task) as task_client:
-                _commit_generation(cluster_path, task_client, generation.signing_key.public_key)
+                _commit_generation(cluster_path, task_client, pair)
         (cluster_path / UNFINISHED_ROTATION_FILE).unlink()
         sync_directory(cluster_path)
     except OSError as error:
@@ -85,20 +89,22 @@ def rotate_keys(
     return generation, None
 
 
-def _commit_generation(
-    cluster_path: Path, client: OperatorClient, unfinished_key: str | None
-) -> KeyGeneration:
-    while True:
-        if (next_round := _find_next_round(client, unfinished_key)) is None:
-            return client.list_key_generations()[-1]
-        may_reuse = read_newest_secrets(cluster_path).pairs[-1].public_key == unfinished_key
-        pair = prepare_next_pair(cluster_path, client, may_reuse=may_reuse)
-        if pair.public_key != unfinished_key:
-            unfinished_key = pair.public_key
-            content = msgspec.json.encode(
-                _UnfinishedRotation(unfinished_key, datetime.now(UTC), next_round - 1)
-            )
-            replace_private_file(cluster_path / UNFINISHED_ROTATION_FILE, content)
+def _prepare_rotation(
+    cluster_path: Path, client: OperatorClient, unfinished_key: str | None, round_number: int
+) -> KeyPair:
+    may_reuse = read_newest_secrets(cluster_path).pairs[-1].public_key == unfinished_key
+    pair = prepare_next_pair(cluster_path, client, may_reuse=may_reuse)
+    if pair.public_key != unfinished_key:
+        unfinished = _UnfinishedRotation(pair.public_key, datetime.now(UTC), round_number)
+        replace_private_file(
+            cluster_path / UNFINISHED_ROTATION_FILE, msgspec.json.encode(unfinished)
+        )
+    return pair
+
+
+def _commit_generation(cluster_path: Path, client: OperatorClient, pair: KeyPair) -> KeyGeneration:
+    """Make the task of `client` use `pair` from its next round, unless it has it. Idempotent."""
+    while next_round := _find_next_round(client, pair.public_key):
         generation = endorse_generation(cluster_path, pair, next_round, client.task)
         try:
             client.rotate_keys(generation)
@@ -107,15 +113,16 @@ def _commit_generation(
                 raise
         else:
             return generation
+    return client.list_key_generations()[-1]
 
 
 def _find_next_round(client: OperatorClient, unfinished_key: str | None) -> int | None:
-    """Return None if `unfinished_key` applies from that round; raise ConfigError for another."""
+    """Return None if the task has `unfinished_key`; raise ConfigError if another is pending."""
     next_round = client.get_current_round().round + 1
     generations = client.list_key_generations()
+    if generations and generations[-1].signing_key.public_key == unfinished_key:
+        return None
     if generations and (pending := generations[-1].signing_key).first_round >= next_round:
-        if pending.public_key == unfinished_key:
-            return None
         raise ConfigError(
             "no keys were generated: those of an earlier rotation already apply from round "
             f"{pending.first_round}, and are in every {SECRETS_FILE}. To replace them, repeat "
@@ -187,6 +194,16 @@ def endorse_for_task(
     cluster_path: Path, generation: KeyGeneration, first_round: int, task: str
 ) -> KeyGeneration:
     """The public key comes from the directory, so a node cannot have its own endorsed."""
+    return endorse_generation(cluster_path, _find_pair(cluster_path, generation), first_round, task)
+
+
+def _find_pair(cluster_path: Path, generation: KeyGeneration) -> KeyPair:
     pairs = _read_complete_secrets(cluster_path, [generation]).pairs
-    pair = next(pair for pair in pairs if pair.fingerprint == generation.fingerprint)
-    return endorse_generation(cluster_path, pair, first_round, task)
+    return next(pair for pair in pairs if pair.fingerprint == generation.fingerprint)
+
+
+def has_newest_pair(cluster_path: Path, client: OperatorClient) -> bool:
+    """Whether the task of `client` uses the directory's newest generation, now or from a round."""
+    fingerprints = {generation.fingerprint for generation in client.list_key_generations()}
+    rotations = read_newest_secrets(cluster_path).rotations
+    return not rotations or rotations[-1].fingerprint in fingerprints

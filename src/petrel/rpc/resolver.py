@@ -6,10 +6,12 @@ loop. So each host has at most one pending lookup, in a thread of its own.
 
 import asyncio
 import socket
-import threading
 from concurrent.futures import Future
+from functools import partial
 
 from aiohappyeyeballs import AddrInfoType
+
+from petrel.rpc.tasks import spawn_thread
 
 _lookups: dict[tuple[str, int], Future[list[AddrInfoType]]] = {}
 _known_addresses: dict[tuple[str, int], list[AddrInfoType]] = {}
@@ -23,20 +25,13 @@ async def resolve_host(host: str, port: int) -> list[AddrInfoType]:
     """
     lookup = _lookups.get((host, port))
     if lookup is None or lookup.done():
-        lookup = Future()
-        lookup.set_running_or_notify_cancel()  # A caller's timeout must not cancel it for others.
-        threading.Thread(target=_run_lookup, args=(host, port, lookup), daemon=True).start()
-        _lookups[host, port] = lookup
+        lookup = _lookups[host, port] = spawn_thread(partial(_run_lookup, host, port))
     return _known_addresses.get((host, port)) or await asyncio.wrap_future(lookup)
 
 
-def _run_lookup(host: str, port: int, lookup: Future[list[AddrInfoType]]) -> None:
+def _run_lookup(host: str, port: int) -> list[AddrInfoType]:
     try:
-        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    except UnicodeError:
-        lookup.set_exception(OSError(f"host {host!r} is not a valid DNS name"))
-    except Exception as error:
-        lookup.set_exception(error)
-    else:
-        _known_addresses[host, port] = list(addresses)
-        lookup.set_result(list(addresses))
+        _known_addresses[host, port] = list(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    except UnicodeError as error:
+        raise OSError(f"host {host!r} is not a valid DNS name") from error
+    return _known_addresses[host, port]

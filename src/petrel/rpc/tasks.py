@@ -1,7 +1,9 @@
 """Tasks that outlive their caller, and concurrent calls to several nodes."""
 
 import asyncio
+import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -30,6 +32,21 @@ def _finish_task(task: asyncio.Task[Any]) -> None:
     error = None if task.cancelled() else task.exception()
     if error is not None and not isinstance(error, ApiError):
         logger.error("task failed", exc_info=error)
+
+
+def spawn_thread(function: Callable[[], Result]) -> Future[Result]:
+    """Start a call that no timeout bounds, in a thread that delays no other call and no exit."""
+    future = Future[Result]()
+    future.set_running_or_notify_cancel()  # One waiter's cancellation must not reach the others.
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
 
 
 @contextmanager

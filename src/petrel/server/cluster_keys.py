@@ -14,9 +14,11 @@ import structlog
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.access.keys import record_first_generation
 from petrel.metadata.cluster.membership import get_membership
+from petrel.metadata.cluster.task_views import list_task_snapshots
 from petrel.metadata.recovery.forks import record_unknown_key
 from petrel.metadata.recovery.high_water_marks import get_last_lost_round, is_key_unknown
 from petrel.metadata.rounds.queries import get_newest_round
@@ -114,10 +116,16 @@ class ClusterKeys:
                 "operator must run `petrel teacher acknowledge-fork`"
             )
 
-    def classify_public_keys(self, round_number: int) -> dict[str, KeyState]:
-        """Return each known key's state in the round. Only a lost history used an unused one."""
+    def classify_public_keys(self) -> dict[str, KeyState]:
+        """Return each known key's state. Only a lost history used an unused one in this task.
+
+        A key is retired once any task has switched from it, since a closed or idle one never does.
+        """
         pairs, used_pairs = list(self._pairs.values()), self._list_pairs()
-        current_index = pairs.index(select_generation(used_pairs, round_number))
+        current_index = max(
+            pairs.index(select_generation(self._list_pairs(view), get_newest_round(view).number))
+            for view in list_task_snapshots(self._store.snapshot)
+        )
         states: dict[str, KeyState] = {pair.public_key: "retired" for pair in pairs}
         for pair in pairs[current_index:]:
             states[pair.public_key] = "current" if pair in used_pairs.values() else "unused"
@@ -189,9 +197,9 @@ class ClusterKeys:
     def _load_pairs(self) -> None:
         self._pairs |= {pair.fingerprint: pair for pair in read_secrets(self._node_path).pairs}
 
-    def _list_pairs(self) -> dict[int, KeyPair]:
-        """By first round, in order."""
-        if not (generations := self._store.snapshot.get(records.KEYS)):
+    def _list_pairs(self, snapshot: Snapshot | None = None) -> dict[int, KeyPair]:
+        """By first round, in order. `snapshot` may be that of another task."""
+        if not (generations := (snapshot or self._store.snapshot).get(records.KEYS)):
             return {1: next(iter(self._pairs.values()))}
         for generation in generations:
             if generation.fingerprint not in self._pairs:

@@ -89,10 +89,6 @@ class NodeHealth:
         self.disk_forecast = DiskForecast()
 
     @property
-    def stored_version(self) -> int:
-        return self._blob_reconciler.stored_version
-
-    @property
     def repair_backlog(self) -> int:
         return self._count_repairs()
 

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
@@ -15,13 +15,14 @@ from petrel.placement.regions import describe_regions
 from petrel.protocol.errors import ApiError
 from petrel.protocol.operator.nodes import RegionReport
 from petrel.protocol.operator.status import NodeReport
-from petrel.rpc.methods import Empty
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.rpc.peers import Peers
 from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import NodeDirectory
 from petrel.server.health import NodeHealth
 from petrel.server.methods.nodes import DESCRIBE_NODE
+from petrel.server.witness_bucket import WitnessBucket
 from petrel.storage.disk import translate_disk_errors
 
 
@@ -33,7 +34,11 @@ class NodeReporter:
         supervisor: MemberSupervisor,
         health: NodeHealth,
         data_path: Path,
+        witness_bucket: WitnessBucket,
+        get_stored_version: Callable[[str], int],
     ) -> None:
+        self._witness_bucket = witness_bucket
+        self._get_stored_version = get_stored_version
         self._peers = peers
         self.supervisor = supervisor
         self._health = health
@@ -49,9 +54,11 @@ class NodeReporter:
         """Return those in use, which are not the files' while those cannot be loaded."""
         return {name: context.get_expiry() for name, context in self._tls_contexts.items()}
 
-    async def collect_reports(self) -> list[NodeReport]:
+    async def collect_reports(self, task: str = DEFAULT_TASK) -> list[NodeReport]:
         node_list = self._peers.registry.node_list
-        reports = await asyncio.gather(*map(self._fetch_report, sorted(node_list.present_nodes)))
+        reports = await asyncio.gather(
+            *(self._fetch_report(i, task) for i in sorted(node_list.present_nodes))
+        )
         return [replace(r, is_joining=r.index not in node_list.voters) for r in reports]
 
     def describe_regions(
@@ -63,7 +70,7 @@ class NodeReporter:
             node_list.get_regions(node_list.voters), failed_nodes, fault_tolerance
         )
 
-    async def describe_own_node(self) -> NodeReport:
+    async def describe_own_node(self, task: str = DEFAULT_TASK) -> NodeReport:
         health, index = self._health, self._peers.node_index
         with translate_disk_errors():
             usage = await run_on_disk(shutil.disk_usage, self._data_path)
@@ -73,7 +80,7 @@ class NodeReporter:
             self._peers.registry.node_list.addresses[index].endpoint,
             "not_ready" if reason else "ready",
             reason or "",
-            health.stored_version,
+            self._get_stored_version(task),
             health.repair_backlog,
             usage.free,
             usage.total,
@@ -87,11 +94,12 @@ class NodeReporter:
             has_slow_disk=health.get_status().has_slow_disk,
             started_at=self._started_at,
             fault=health.describe_fault(),
+            witness_error=min(self._witness_bucket.errors.values(), default=None),
         )
 
-    async def _fetch_report(self, index: int) -> NodeReport:
+    async def _fetch_report(self, index: int, task: str) -> NodeReport:
         try:
-            return await self._peers.call(index, DESCRIBE_NODE, Empty())
+            return await self._peers.call(index, DESCRIBE_NODE, task)
         except ApiError as error:
             endpoint = self._peers.registry.node_list.addresses[index].endpoint
             is_absent = index in self.supervisor.list_absent_nodes()

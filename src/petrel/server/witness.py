@@ -8,25 +8,27 @@ at most FIRST_CHECK_SECONDS.
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import cached_property
 
 import msgspec
 import structlog
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata.cluster.task_views import list_task_names
 from petrel.metadata.records import KEYS
 from petrel.metadata.recovery.forks import declare_fork
+from petrel.metadata.recovery.high_water_marks import get_clock_number, get_last_lost_round
 from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
+from petrel.protocol.messages import Manifest
 from petrel.protocol.signing_keys import SeenKey, SigningKey
+from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.server.config import NodeDirectory, find_issued_certificate
 from petrel.server.http.seen_versions import SeenVersionHandlers
-from petrel.storage.buckets import Bucket, BucketError, WriteConflictError
+from petrel.server.witness_bucket import WitnessBucket
+from petrel.storage.buckets import BucketError, WriteConflictError
 
 REPORTER = "the witness"
-REQUEST_TIMEOUT_SECONDS = 5
 FIRST_CHECK_SECONDS = 15
-RETRY_SECONDS = 10
 
 logger = structlog.get_logger()
 
@@ -35,39 +37,61 @@ class Witness:
     """Without `config.witness_url` it does nothing."""
 
     def __init__(
-        self, directory: NodeDirectory, store: MetadataStore, handlers: SeenVersionHandlers
+        self,
+        directory: NodeDirectory,
+        store: MetadataStore,
+        bucket: WitnessBucket,
+        handlers: SeenVersionHandlers,
     ) -> None:
-        self._url, self._node_path = directory.config.witness_url, directory.path
-        self._name = f"{directory.config.cluster_id}/{store.task}"
+        self._bucket, self._node_path = bucket, directory.path
+        self._prefix = f"{directory.config.cluster_id}/"
+        self._name = f"{self._prefix}{store.task}"
+        self._needs_task_check = store.task == DEFAULT_TASK
         self._store, self._handlers = store, handlers
         self._first_check = asyncio.Event()
         self.has_failed = False
 
     async def wait_for_first_check(self) -> None:
-        if self._url is not None:
+        if self._bucket.url is not None:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._first_check.wait(), FIRST_CHECK_SECONDS)
             self._first_check.set()
 
     async def update_witness(self) -> None:
         """Record a fork if the cluster has lost a stored copy, and else store its latest."""
-        if self._url is None:
+        if self._bucket.url is None:
             return
         try:
             # The key comes first: a cluster that has lost it can verify the manifest only with it.
             await self._update_copy(f"{self._name}.key.json", self._check_key, self._encode_key)
             await self._update_copy(f"{self._name}.json", self._check_manifest, self._get_manifest)
+            if self._needs_task_check:
+                await self._check_lost_tasks()
+                self._needs_task_check = False
             self.has_failed = False
+            self._bucket.errors.pop(self._store.task, None)
         except BucketError as error:
             self.has_failed = True  # After a conflict too: the other node's version may be older.
             if not isinstance(error, WriteConflictError):
+                self._bucket.errors[self._store.task] = str(error)
                 logger.warning("witness not updated", reason=str(error))
         self._first_check.set()
 
-    @cached_property
-    def _bucket(self) -> Bucket:
-        assert self._url is not None
-        return Bucket(self._url, REQUEST_TIMEOUT_SECONDS, attempt_count=2)
+    async def _read_object(self, name: str) -> tuple[bytes, str]:
+        return await self._bucket.run_request(lambda bucket: bucket.read_object(name))
+
+    async def _check_lost_tasks(self) -> None:
+        """Record a fork if a task that the cluster lacks has published since the last recovery."""
+        names = await self._bucket.run_request(lambda bucket: bucket.list_objects(self._prefix))
+        snapshot = await self._store.read_snapshot()
+        known_names = {f"{self._prefix}{task}.json" for task in list_task_names(snapshot)}
+        for name in names.keys() - known_names:
+            with suppress(FileNotFoundError, msgspec.DecodeError):  # A key is not a manifest.
+                manifest = msgspec.json.decode((await self._read_object(name))[0], type=Manifest)
+                # A recovery gives up the round numbers up to the clock's.
+                if get_clock_number(manifest.published_at) > get_last_lost_round(snapshot):
+                    logger.error("task lost", lost_task=manifest.task, version=manifest.version)
+                    await self._declare_fork()
 
     async def _update_copy(
         self,
@@ -78,7 +102,7 @@ class Witness:
         """Raises BucketError, and ApiError without a quorum."""
         content, etag = None, None
         try:
-            content, etag = await asyncio.to_thread(self._bucket.read_object, name)
+            content, etag = await self._read_object(name)
             await check_copy(content)
         except FileNotFoundError:
             pass
@@ -89,7 +113,7 @@ class Witness:
                 return
             raise
         if (latest := get_latest()) and latest != content:
-            await asyncio.to_thread(self._bucket.replace_object, name, latest, etag)
+            await self._bucket.run_request(lambda bucket: bucket.replace_object(name, latest, etag))
 
     def _encode_key(self) -> bytes | None:
         """The first generation has no endorsement, and no cluster can lose it."""
@@ -118,5 +142,8 @@ class Witness:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
             # No known key signed the copy, so the operator decides whether the fork is real.
-            now = await self._handlers.fetch_fork_time()
-            await self._store.run_transaction(declare_fork, REPORTER, now)
+            await self._declare_fork()
+
+    async def _declare_fork(self) -> None:
+        now = await self._handlers.fetch_fork_time()
+        await self._store.run_transaction(declare_fork, REPORTER, now)

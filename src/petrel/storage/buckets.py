@@ -159,5 +159,6 @@ class Bucket:
                 raise FileNotFoundError(f"{location} does not exist") from error
             error_type = WriteConflictError if code in CONFLICT_CODES else BucketError
             raise error_type(f"cannot use {location}: {error}") from error
-        except (BotoCoreError, HTTPError, OSError, ValueError) as error:
+        # botocore raises RuntimeError for expired credentials.
+        except (BotoCoreError, HTTPError, OSError, RuntimeError, ValueError) as error:
             raise BucketError(f"cannot use {location}: {error}") from error

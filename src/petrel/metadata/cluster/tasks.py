@@ -97,6 +97,7 @@ def describe_task(snapshot: Snapshot) -> TaskDetails:
         manifest.version if manifest else None,
         privacy.cumulative_rho + privacy.unconfirmed_rho if privacy else 0.0,
         [generation.signing_key for generation in (snapshot.get(records.KEYS) or [])[1:]],
+        snapshot.get(records.FORK) is not None,
     )
 
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.cluster.task_views import list_task_snapshots
 from petrel.protocol import accounting
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest, PrivacyParameters
@@ -100,10 +101,13 @@ def is_key_in_use(snapshot: Snapshot, public_key: str) -> bool:
 def is_key_unknown(snapshot: Snapshot, successor_key: str) -> bool:
     """Whether a key that succeeds the first one proves that etcd has lost records.
 
-    A rotation stages its key in etcd before it writes any secrets.toml.
+    A rotation stages its key in etcd before it writes any secrets.toml. A restore does not, and a
+    task that is added later lacks the generations before the newest.
     """
     is_staged = snapshot.get(records.STAGED_KEYS, successor_key) is not None
-    return not (is_staged or is_key_in_use(snapshot, successor_key))
+    return not (
+        is_staged or any(is_key_in_use(v, successor_key) for v in list_task_snapshots(snapshot))
+    )
 
 
 def is_rotation_lost(

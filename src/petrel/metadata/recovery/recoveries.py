@@ -98,8 +98,11 @@ def acknowledge_fork(
     if recorded != fork:
         raise ConflictError("the evidence of the fork has changed; review it again")
     transaction.delete(records.UNCONFIRMED_FORK, "")
+    if fork.lost_key or generation:
+        _add_generation(transaction, generation, lost.last_round + 1)
     if fork.lost_key:
-        _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
+        # Running nodes still compare that key with etcd, also if `generation` succeeds it.
+        transaction.put(records.STAGED_KEYS, fork.lost_key, True)
     transaction.require_no_puts(records.ROUNDS)
     unfinished = [round_ for round_ in list_rounds(snapshot) if not round_.is_finished]
     # Receipts must count, so their round keeps its number, unless its keys may have leaked.
@@ -116,13 +119,13 @@ def acknowledge_fork(
     pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
     begin_recovery(transaction, lost, history_id, abandoned, pause, rule, now)
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
-    if fork.lost_key and generation:
+    if generation:
         details["public_key"] = generation.signing_key.public_key
     record_action(transaction, now, actor, "fork.acknowledge", history_id=history_id, **details)
 
 
-def _replace_lost_key(
-    transaction: Transaction, lost_key: str, generation: KeyGeneration | None, first_round: int
+def _add_generation(
+    transaction: Transaction, generation: KeyGeneration | None, first_round: int
 ) -> None:
     generations = transaction.get(records.KEYS) or []
     if (
@@ -136,5 +139,3 @@ def _replace_lost_key(
             f"{first_round}. Run `petrel teacher acknowledge-fork` with the cluster directory"
         )
     transaction.put(records.KEYS, "", [*generations, generation])
-    # Running nodes still compare that key with etcd, also if `generation` succeeds it.
-    transaction.put(records.STAGED_KEYS, lost_key, True)

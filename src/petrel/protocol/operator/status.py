@@ -73,6 +73,7 @@ class NodeReport(Struct, frozen=True):
     `fault` says why the node cannot store files, or has failed as the coordinator.
     `is_joining`: the node was added and has no vote yet, so its absence is no failure.
     `is_absent`: the node has been silent for over a minute, and no recovery waits for it.
+    `witness_error` says why the node cannot use its `witness_url`.
     """
 
     index: int
@@ -95,6 +96,7 @@ class NodeReport(Struct, frozen=True):
     fault: str | None = None
     is_joining: bool = False
     is_absent: bool = False
+    witness_error: str | None = None
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -60,6 +60,7 @@ class TaskDetails(Struct, frozen=True):
     latest_version: int | None
     cumulative_rho: float
     successor_keys: list[SigningKey]
+    has_fork: bool = False
 
     def describe_state(self) -> str:
         if self.needs_recovery:

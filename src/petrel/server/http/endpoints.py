@@ -16,7 +16,6 @@ from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import records
 from petrel.metadata.recovery.forks import record_lost_endpoints
 from petrel.metadata.recovery.high_water_marks import get_last_lost_round
-from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import (
     ApiError,
     ErrorCode,
@@ -139,7 +138,7 @@ class EndpointHandlers:
         and it refuses every site.
         """
         snapshot = await self._store.read_snapshot()
-        states = self._keys.classify_public_keys(get_newest_round(snapshot).number)
+        states = self._keys.classify_public_keys()
         signers = [key for key, state in states.items() if state != "retired"]
         try:
             decode_signed(msgspec.json.encode(body), EndpointList, signers)

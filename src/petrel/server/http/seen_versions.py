@@ -14,7 +14,7 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.recovery import forks
 from petrel.metadata.recovery.high_water_marks import is_in_lost_page
-from petrel.metadata.rounds.queries import RoundRule, get_newest_round
+from petrel.metadata.rounds.queries import RoundRule
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, Receipt, SeenReceipt, SeenVersion
 from petrel.protocol.recovery.forks import Fork, LostReceipt
@@ -126,7 +126,7 @@ class SeenVersionHandlers:
     async def _record_loss(self, body: bytes, document: Document, fork: Fork, subject: str) -> bool:
         """Return `is_lost` for a document that the cluster lacks, or raise the evidence's error."""
         snapshot = self.store.snapshot
-        states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
+        states = self.keys.classify_public_keys()
         if (signer := find_signer(body, document, states)) is None:
             fork, is_lost = replace(fork, is_confirmed=False), forks.is_acknowledged(snapshot, fork)
         elif is_in_lost_page(snapshot, fork.seen_version):

@@ -24,7 +24,8 @@ REPORT_STALL = Method(91, Empty, Empty, 2)
 """etcd has not answered the sender."""
 HAS_KEY_GENERATION = Method(61, str, bool, 5)
 """By fingerprint."""
-DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
+DESCRIBE_NODE = Method(30, str, NodeReport, 2)
+"""Takes the task whose `latest_version` the report has."""
 DECLARE_LOST = Method(31, list[int], str, 10)
 """Sent by an operator's command. Replies with the state of the etcd member."""
 GET_INSTALLED_RELEASE = Method(32, datetime, str, 60)

@@ -44,7 +44,7 @@ from petrel.metadata.rounds.queries import (
 )
 from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.protocol.upload_body import get_max_body_size
-from petrel.server import witness
+from petrel.server import witness, witness_bucket
 from petrel.server.allocator import collect_cycles, trim_heap
 from petrel.server.byte_workers.worker import NodeView
 from petrel.server.concurrency import run_on_cpu
@@ -189,7 +189,10 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             await compact_history(services.core.etcd)
 
     outside_witness = witness.Witness(
-        services.core.directory, store, create_seen_version_handlers(services)
+        services.core.directory,
+        store,
+        services.core.witness_bucket,
+        create_seen_version_handlers(services),
     )
 
     async def publish_backlog() -> None:
@@ -261,7 +264,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             outside_witness.update_witness,
             [LATEST_VERSION, KEYS, FORK],
             is_pending=lambda: outside_witness.has_failed,
-            poll_seconds=witness.RETRY_SECONDS,
+            poll_seconds=witness_bucket.RETRY_SECONDS,
             idle_seconds=3600,
             is_optional=True,
         ),

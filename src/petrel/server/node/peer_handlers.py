@@ -51,7 +51,7 @@ def register_peer_methods(services: Services) -> None:
         names = ", ".join(map(str, node_indices))
         return f"Declared lost: node {names}. `petrel status --wait 300` waits for the recovery."
 
-    peers.register_call(DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())
+    peers.register_call(DESCRIBE_NODE, services.node_reporter.describe_own_node)
     for method, handler in supervisor.handlers.items():
         peers.register_call(method, handler)
     peers.register_call(COMMIT_TRANSACTIONS, services.core.committer.commit_transactions)

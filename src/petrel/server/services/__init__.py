@@ -67,7 +67,13 @@ class Services(TaskServices):
             self._join_cluster,
         )
         self.node_reporter: NodeReporter = NodeReporter(
-            directory, peers, core.supervisor, self.health, data_path
+            directory,
+            peers,
+            core.supervisor,
+            self.health,
+            data_path,
+            core.witness_bucket,
+            self._get_stored_version,
         )
         self.restarter = NodeRestarter()
         self.membership_changes = MembershipChanges(
@@ -103,6 +109,9 @@ class Services(TaskServices):
 
     def _is_ready(self) -> bool:
         return self.health.get_unready_reason() is None
+
+    def _get_stored_version(self, task: str) -> int:
+        return self.tasks[task].catalog.blob_reconciler.stored_version if task in self.tasks else 0
 
     def _count_repairs(self) -> int:
         """A task whose services have not started may need some."""

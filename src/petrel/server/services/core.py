@@ -32,6 +32,7 @@ from petrel.server.services.connections import Connector
 from petrel.server.start_nonce import StartNonce
 from petrel.server.task_peers import TaskPeers
 from petrel.server.upload.gateways import Gateways
+from petrel.server.witness_bucket import WitnessBucket
 from petrel.storage.blob_store import BlobName
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import translate_disk_errors
@@ -49,6 +50,7 @@ class CoreServices:
     ) -> None:
         config, index = directory.config, directory.config.node_index
         self.directory = directory
+        self.witness_bucket = WitnessBucket(directory)
         self.gateways = Gateways()
         self.budget = budget = detect_budget(config)
         set_cpu_thread_count(budget.core_count)

@@ -25,7 +25,6 @@ from petrel.metadata.rounds.queries import (
 )
 from petrel.metadata.teachers.history import list_alerts
 from petrel.metadata.teachers.incidents import list_resume_blockers
-from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, NotFoundError
 from petrel.protocol.operator.fields import Ordinal
 from petrel.protocol.operator.history import SiteHistories
@@ -47,6 +46,7 @@ from petrel.server.http.operator.problems import list_problems
 from petrel.server.http.operator.problems.backups import find_backup_problems
 from petrel.server.http.operator.problems.collusion_scans import find_scan_problems
 from petrel.server.http.operator.problems.retractions import find_retraction_problems
+from petrel.server.http.operator.problems.tasks import find_other_task_problems
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import describe_sparse_uploads, find_remedy
 from petrel.server.node_reports import NodeReporter
@@ -76,7 +76,7 @@ class StatusHandlers:
     async def get_status(self) -> ClusterStatus:
         """The nodes, the newest round, the latest version and its coverage, and the problems."""
         await self.store.read_snapshot()
-        nodes = await self.node_reporter.collect_reports()
+        nodes = await self.node_reporter.collect_reports(self.store.task)
         publication = await self.publications.read_latest()
         histories = SiteHistories(None, [])
         with suppress(ApiError):  # A history that cannot be read must not hide the status.
@@ -125,6 +125,7 @@ class StatusHandlers:
             *find_scan_problems(snapshot),
             *find_retraction_problems(snapshot),
             *find_backup_problems(snapshot, now),
+            *find_other_task_problems(snapshot, now),
         ]
         problems = list_problems(status, enrolment, oldest_close_time, other_problems)
         return replace(status, problems=problems)
@@ -150,13 +151,13 @@ class StatusHandlers:
     async def forecast_round(self, round: Ordinal) -> RoundForecast:
         """Whether a close now would replace the trusted labels with none."""
         snapshot = await self.store.read_snapshot()
-        round_, latest = snapshot.get(records.ROUNDS, round), get_latest_teacher(snapshot)
-        if not (round_ and round_.is_open and latest and any(latest.manifest.coverage)):
+        round_ = snapshot.get(records.ROUNDS, round)
+        if not (round_ and round_.is_open):
             return RoundForecast(False)
         min_uploads = get_min_uploads(snapshot, round_, self.rule)
         return RoundForecast(
             count_voting_uploads(snapshot, round) >= min_uploads
-            and not await self.screener.has_any_quorum(snapshot, round_)
+            and await self.screener.loses_all_labels(snapshot, round_)
         )
 
     @operator_route("POST", "rounds/{round}/close")

@@ -23,6 +23,7 @@ def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_large_regions(status.regions, status.fault_tolerance)
     yield from _find_full_disks(status.nodes)
     yield from _find_faults(status.nodes)
+    yield from _find_witness_errors(status.nodes)
     yield from _find_low_disks(status.nodes)
     yield from _find_slow_disks(status.nodes)
     yield from _find_expiring_certificates(status.nodes, status.server_time)
@@ -141,6 +142,18 @@ def _find_faults(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
             "The other nodes take over where they can. Remove the cause, which the node's log "
             "details; the node then recovers by itself.",
             ["journalctl --unit petrel --output cat"],
+        )
+
+
+def _find_witness_errors(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if failing := [node for node in nodes if node.witness_error]:
+        yield ClusterProblem(
+            "witness",
+            "critical",
+            f"The witness does not work on {_format_nodes(failing)}",
+            [f"Node {node.index}: {node.witness_error}" for node in failing],
+            "Rounds continue, but a return to machine snapshots may go unnoticed. Check the store, "
+            "and that the nodes' credentials may get, put and list objects. The nodes keep trying.",
         )
 
 

@@ -42,7 +42,7 @@ function showTrends() {
     Object.assign(select("#version"), { max: versions.length - 1, value: index, ariaValueText: description });
     updateContent("#version-label", description);
   }
-  updateContent("#trends", renderTrends(versions, select("#trend-finding").value, index));
+  updateContent("#trends", renderTrends(versions, select("#trend-finding").value, index, documents.status.task));
 }
 
 function selectVersion(index) {

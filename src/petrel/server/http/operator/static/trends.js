@@ -138,9 +138,10 @@ export function describeVersion({ version, published_at: publishedAt, is_retract
   return `Version ${version}, ${formatDate(publishedAt)}${isRetracted ? ", retracted" : ""}`;
 }
 
-export function renderTrends(versions, finding, selectedIndex) {
+export function renderTrends(versions, finding, selectedIndex, task) {
   if (!versions.length) return createNote("The charts start with the first version.");
   const hasScores = dropNulls(getSeries(versions, "auroc")).length > 0;
+  const command = `petrel${task === "default" ? "" : ` --task ${task}`} reference-labels set`;
   return [
     createBlock("charts", Object.keys(METRICS).map((name) => renderChart(name, versions, finding, selectedIndex))),
     createNote(
@@ -148,7 +149,7 @@ export function renderTrends(versions, finding, selectedIndex) {
       versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
       hasScores
         ? "AUROC and average precision are measured on the reference labels that each version published; their comparison ignores cells that were withheld or added."
-        : ["To measure accuracy, add labels with ", createElement("code", {}, "petrel reference-labels set"), "."],
+        : ["To measure accuracy, add labels with ", createElement("code", {}, command), "."],
     ),
   ];
 }

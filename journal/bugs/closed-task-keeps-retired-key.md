@@ -1,0 +1,23 @@
+# A closed or idle task kept a leaked key current
+
+Two models found it independently on 9c76ab69.
+
+## How it showed
+
+After a rotation, a manifest forged with the retired key and presented to a closed task was a confirmed fork, which stopped every task. Neither an acknowledgement nor another rotation helped. An idle default task likewise accepted a forged endpoint list.
+
+## Cause
+
+Each task classified the keys by its own generations. A task switches at its next round, which a closed, paused or unused one never opens.
+
+## Fix
+
+A key is retired in every task once any task has switched from it. Rotating closed tasks too was rejected, because that leaves the idle and paused ones.
+
+## Cost
+
+If one task has switched and another really loses a version under the earlier key, that evidence is unconfirmed: it raises an alert and the numbers, but stops nothing. A task that has not switched still signs with the earlier key.
+
+## Test
+
+`test_retired_key_stops_no_task_through_one_that_never_switches` in `tests/admin/test_task_keys.py`.

@@ -1,0 +1,102 @@
+"""The keys belong to the cluster, whichever tasks are closed, idle, new or already switched."""
+
+import pytest
+from msgspec.structs import replace
+
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
+from petrel.protocol.signatures import sign_document
+from petrel.provisioning import key_files
+from petrel.server.config import read_secrets
+from tests.admin.disk_copies import copy_disks, roll_back_without_evidence
+from tests.admin.operator_support import run_json_command
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import start_small_network
+from tests.admin.task_network import TaskNetwork
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def default(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        yield network
+
+
+def list_pairs(network):
+    return read_secrets(network.cluster.get_node_directory(0)).pairs
+
+
+def rotate_keys(network, *options):
+    arguments = "cluster", "rotate-keys", network.cluster.directory, *options
+    return run_json_command(network.cluster.admin_credentials_path, *arguments)["public_key"]
+
+
+def interrupt_rotation(network, monkeypatch, task):
+    """Stop the command just before it changes the keys of `task`."""
+    send_rotation = OperatorClient.rotate_keys
+
+    def rotate_unless_interrupted(client, generation):
+        if client.task == task:
+            raise KeyboardInterrupt
+        return send_rotation(client, generation)
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(OperatorClient, "rotate_keys", rotate_unless_interrupted)
+        key_files.rotate_keys(network.cluster.directory, network.operator)
+
+
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "idle"])
+def test_retired_key_stops_no_task_through_one_that_never_switches(default, is_closed):
+    with TaskNetwork(default, "chest") as chest:
+        chest.publish_round()
+        if is_closed:
+            default.operator.close_task("chest")
+        rotate_keys(default)
+        default.publish_round()
+        [manifest] = chest.operator.list_teachers(1)
+        forged = sign_document(replace(manifest, version=5), list_pairs(default)[0].private_key)
+
+        with pytest.raises(ProblemError, match="no current key signed"):
+            chest.operator.transport.send_request("POST", "/v1/teachers/seen", json=forged)
+
+        assert not any(task.needs_recovery for task in default.operator.list_tasks())
+        assert default.publish_round() == 2
+
+
+def test_continued_rotation_gives_every_task_the_same_key(default, monkeypatch):
+    with TaskNetwork(default, "chest") as chest, TaskNetwork(default, "skin"):
+        interrupt_rotation(default, monkeypatch, "skin")
+        default.publish_round()
+        chest.publish_round()
+
+        public_key = rotate_keys(default, "--continue")
+
+        assert [pair.public_key for pair in list_pairs(default)[1:]] == [public_key]
+        for task in default.operator.list_tasks():
+            assert [key.public_key for key in task.successor_keys] == [public_key]
+
+
+def test_task_that_is_added_after_a_restore_and_two_rotations_has_no_fork(default):
+    create_backup(default)
+    rotate_keys(default)
+    restore_backup(default)
+    rotate_keys(default)
+    with TaskNetwork(default, "chest") as chest:
+        assert chest.publish_round() == 1
+        assert not any(task.needs_recovery for task in default.operator.list_tasks())
+
+
+def test_acknowledgement_reinstates_a_key_that_was_only_staged_in_the_copy(default, monkeypatch):
+    interrupt_rotation(default, monkeypatch, "default")
+    copy_disks(default.cluster)
+    public_key = rotate_keys(default, "--continue")
+    roll_back_without_evidence(default)
+
+    run_operator_command(default, "teacher", "acknowledge-fork", "--declare", "--yes")
+
+    newest = default.operator.list_key_generations()[-1].signing_key
+    assert newest.public_key == public_key
+    assert newest.first_round == default.operator.get_current_round().round
+    default.operator.confirm_recovery()
+    assert default.publish_round() > 1

@@ -1,0 +1,91 @@
+"""A configured witness either works or fails the status, and its requests delay nothing else."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from petrel.server.config import ConfigError, NodeDirectory
+from petrel.server.witness_bucket import WitnessBucket
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import wait_until
+from tests.admin.recovery_support import run_operator_command
+from tests.admin.small_network import start_small_network
+from tests.admin.task_network import TaskNetwork
+from tests.admin.test_object_storage import configure_witness, server, store  # noqa: F401
+from tests.object_store import ACCESS_KEY, SECRET_KEY
+
+pytestmark = pytest.mark.slow
+
+HUNG_REQUESTS_CODE = """
+import asyncio, pathlib, sys, threading, uvloop
+from petrel.server.config import NodeDirectory
+from petrel.server.witness_bucket import WitnessBucket
+
+async def run_beside_hung_requests():
+    bucket, barrier = WitnessBucket(NodeDirectory(pathlib.Path(sys.argv[1]))), threading.Barrier(33)
+    def hang(_):
+        barrier.wait()
+        threading.Event().wait()
+    requests = [asyncio.create_task(bucket.run_request(hang)) for _ in range(32)]
+    await asyncio.sleep(0)
+    await asyncio.to_thread(barrier.wait)
+
+uvloop.run(run_beside_hung_requests())
+"""
+
+
+@pytest.fixture
+def network(store, tmp_path):  # noqa: F811
+    with start_small_network(tmp_path, 1) as network:
+        configure_witness(network.cluster)
+        yield network
+
+
+def wait_for_manifest(object_store, network, task):
+    name = f"{network.operator.get_status().cluster_id}/{task}.json"
+    wait_until(lambda: name in object_store.list_objects("witness"))
+
+
+def test_status_fails_until_the_credentials_arrive(store, network, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "aws"))
+    copy_disks(network.cluster)
+    network.publish_round()
+    wait_until(lambda: "locate credentials" in str(network.operator.get_status().problems))
+    assert "cannot use the witness" in run_operator_command(network, "status", exit_code=1)
+
+    (tmp_path / "aws").write_text(
+        f"[default]\naws_access_key_id={ACCESS_KEY}\naws_secret_access_key={SECRET_KEY}\n"
+    )
+    run_operator_command(network, "status", "--wait", 120)
+    wait_for_manifest(store, network, "default")
+
+
+def test_witness_reveals_a_lost_task_once(store, network):  # noqa: F811
+    copy_disks(network.cluster)
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        wait_for_manifest(store, network, "chest")
+
+    roll_back_disks(network.cluster)
+
+    assert wait_until(lambda: network.operator.get_status().fork).reporter == "the witness"
+    run_operator_command(network, "teacher", "acknowledge-fork", "--yes")
+    copy_disks(network.cluster)
+    run_operator_command(network, "status", "--wait", 120)
+
+
+def test_hung_requests_block_neither_other_threads_nor_the_exit(network):
+    command = [sys.executable, "-c", HUNG_REQUESTS_CODE, network.cluster.get_node_directory(0)]
+    subprocess.run(command, check=True, timeout=120)
+
+
+def test_node_that_cannot_verify_the_keys_of_the_witness_does_not_start(network, tmp_path):
+    path = tmp_path / "machine" / "node"
+    omitted = shutil.ignore_patterns("data*", "public*.crt")
+    shutil.copytree(network.cluster.get_node_directory(0), path, ignore=omitted)
+    with pytest.raises(ConfigError, match=r"witness_url needs .*public-ca\.crt"):
+        WitnessBucket(NodeDirectory(path))
