@@ -4,7 +4,7 @@ A model that worked on the learner saw it with an empty model cache.
 
 ## How it showed
 
-`from_pretrained` raised `OverflowError: timeout is too large`. It passed once the model was cached, so a repeated run hid it.
+`from_pretrained` raised `OverflowError: timeout is too large`. It needs a metadata request that opens a new connection: four later downloads into an empty cache passed.
 
 ## Cause
 
@@ -16,4 +16,4 @@ The extra `dev` requires `httpx2<2.19`, which pins httpcore2. Users' installatio
 
 ## Test
 
-`tests/agent/test_example.py`, with an empty `HF_HOME`.
+None forces it. One request with that timeout overflows on 2.19.1, and does not on 2.18.5.

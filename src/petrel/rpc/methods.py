@@ -48,7 +48,8 @@ class LinkQuality(NamedTuple):
 class NodeStatus(Struct, frozen=True, array_like=True):
     """`is_operational`: the node reaches the quorum and has a current storage epoch.
 
-    `is_ready`: it also has the latest teacher, and reaches enough operational nodes.
+    `is_ready`: it also has the latest teacher, and reaches enough operational nodes. On an even
+    number of nodes that can be half of them, unlike for `reaches_majority`.
     """
 
     node_index: int
@@ -62,6 +63,7 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     has_storage_fault: bool = False
     has_failed_step: bool = False
     has_slow_link: bool = False
+    reaches_majority: bool = True
     link: LinkQuality = LinkQuality()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
@@ -74,7 +76,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     def _get_flags(self) -> tuple[bool, ...]:
         is_full = self.usable_bytes == 0
         faults = self.has_slow_disk, self.is_diverged, self.has_storage_fault, self.has_failed_step
-        return self.is_operational, self.is_ready, self.has_slow_link, is_full, *faults
+        states = self.is_operational, self.is_ready, self.reaches_majority
+        return *states, self.has_slow_link, is_full, *faults
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)

@@ -156,14 +156,15 @@ class Peers(PeerTransport):
     def get_coordinator(self) -> int | None:
         """Return the lowest healthy index. Nodes whose views differ may both coordinate.
 
-        Only a ready node reaches enough others to publish, so one that is not must not hold
-        the role while the others defer to it.
+        Only a ready node reaches enough others to publish, and a close needs a majority's clocks.
+        A node that lacks either must not hold the role while the others defer to it.
         """
 
         def get_rank(index: int) -> tuple[bool, ...]:
             status = self.statuses[index]
             faults = status.has_failed_step, status.has_storage_fault
-            return not status.is_ready, *faults, status.has_slow_disk, status.usable_bytes == 0
+            is_able = status.is_ready and status.reaches_majority
+            return not is_able, not status.is_ready, *faults, status.has_slow_disk, status.usable_bytes == 0
 
         return min(self.list_operational_nodes(), key=get_rank, default=None)
 

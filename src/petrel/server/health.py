@@ -179,6 +179,7 @@ class NodeHealth:
 
     def get_status(self) -> NodeStatus:
         self.slow_link.update_state(self._has_caught_up)
+        voters = self._peers.registry.node_list.voters
         return NodeStatus(
             self._peers.node_index,
             self._get_outage_reason() is None,
@@ -191,6 +192,7 @@ class NodeHealth:
             has_storage_fault=self._fragments.storage_fault is not None,
             has_failed_step=self._describe_step_failure() is not None,
             has_slow_link=self.slow_link.is_slow,
+            reaches_majority=len(voters & self._peers.statuses.keys()) >= self._peers.quorum_size,
             link=self._peers.get_link_quality(),
         )
 
