@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.faults.clients.workload import Workload
 from tests.faults.injectors.partitions import list_links
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
@@ -17,6 +18,7 @@ def get_peer_ports(node):
 @pytest.mark.isolated
 def test_rounds_close_while_the_lowest_of_four_nodes_reaches_only_one_other(tmp_path):
     async def run_steps(run):
+        Workload(run.sender).start_readers()
         await complete_round(run, 1)
         lowest, others = run.nodes[:1], run.nodes[2:]
         links = list_links(lowest, others, get_peer_ports)

@@ -177,6 +177,7 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         "nodes": restore.node_indices,
         "lost_history": lost,
         "task_lost_histories": restore.plan.task_losses,
+        "lost_tasks": restore.lost_tasks,
         "lost_files": lost_files,
         "valid_operator_tokens": operators,
         "valid_site_tokens": site_names,
@@ -187,6 +188,10 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         f"{each.last_version + 1}, and its privacy loss grows by {each.rho:,.1f}. Resume it with "
         f"--task {name}.\n"
         for name, each in restore.plan.task_losses.items()
+    )
+    task_lines += "".join(
+        f"The task {name} is newer than the backup, and is lost. Its privacy loss still counts.\n"
+        for name in restore.lost_tasks
     )
     return document, _describe_losses(lost_files) + (
         f"The first start needs all of the nodes {', '.join(map(str, restore.node_indices))}.\n"

@@ -37,14 +37,21 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
     if not 0 < delta < 1:
         raise click.UsageError(f"--delta is {delta}; expected a value in (0, 1)")
     document, text = _report_own_loss(client, delta)
-    if others := client.list_overlapping_tasks():
+    others = {task.name: task.cumulative_rho for task in client.list_overlapping_tasks()}
+    lost = client.list_lost_tasks()
+    if others or lost:
         rho = document.get("cumulative_rho", 0) + document.get("unconfirmed_rho", 0)
-        rho += sum(task.cumulative_rho for task in others)
-        names, epsilon = [task.name for task in others], compute_epsilon(rho, delta)
+        rho += sum((others | lost).values())
+        names, epsilon = [*others, *lost], compute_epsilon(rho, delta)
         document["shared"] = {"tasks": names, "cumulative_rho": rho, "cumulative_epsilon": epsilon}
+        text += "\n\n"
+        if others:
+            text += f"This task shares images and findings with {', '.join(others)}. "
+        if lost:
+            text += f"The lost tasks may have had this task's images: {', '.join(lost)}. "
         text += (
-            f"\n\nThis task shares images and findings with {', '.join(names)}. The losses of a "
-            f"score that a site sends to all of them add up to an epsilon of {epsilon:,.2f}."
+            "The losses of a score that a site sends to all of them add up to an epsilon of "
+            f"{epsilon:,.2f}."
         )
     return document, text
 

@@ -15,6 +15,7 @@ MAX_TASK_COUNT = 32
 MAX_REVOKED_ENROLMENT_COUNT = 800
 """The sites of one revocation times the tasks. etcd allows 1,024 writes in a transaction."""
 TASK_ROUTE_PATTERN = re.compile(r"^/v1/tasks/([^/]+)/")
+TASKS_DIRECTORY = "tasks"
 COMMAND_PATTERN = re.compile(r"(`|^ *)petrel (?![^`\n]*--task )", re.MULTILINE)
 CLUSTER_ROUTES = (
     "/v1/admin/nodes",
@@ -61,7 +62,7 @@ def split_task_route(path: str) -> tuple[str, str]:
 
 def get_task_directory(directory: Path, task: str) -> Path:
     """Return where `task` has the files that the default task has in `directory`."""
-    return directory if task == DEFAULT_TASK else directory / "tasks" / task
+    return directory if task == DEFAULT_TASK else directory / TASKS_DIRECTORY / task
 
 
 def add_task_option(text: str, task: str) -> str:

@@ -15,8 +15,9 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import records
 from petrel.metadata.access.revoked_tokens import record_token_deletions, repeat_token_deletions
-from petrel.metadata.cluster.task_views import list_task_transactions
+from petrel.metadata.cluster.task_views import list_task_names, list_task_transactions
 from petrel.metadata.recovery import high_water_marks, restoration
+from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
 from petrel.metadata.recovery.privacy_spending import SpendingBound, bound_spending
 from petrel.metadata.recovery.restoration import ExportedMetadata, RestorePlan
 from petrel.metadata.rounds.queries import get_settings, list_backlog
@@ -29,6 +30,7 @@ from petrel.protocol.recovery.backups import split_file_name
 from petrel.protocol.recovery.forks import HighWaterMarks, LostHistory
 from petrel.protocol.recovery.privacy_events import PrivacyEvent, read_privacy_events
 from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
+from petrel.protocol.recovery.task_records import has_task_closure, read_lost_tasks
 from petrel.protocol.settings import flatten_settings
 from petrel.protocol.tasks import get_task_directory
 from petrel.provisioning import cluster_directory, key_files, node_changes, recoveries
@@ -70,6 +72,7 @@ class Restore:
     deleted_tokens: set[str]
     """The SHA-256 of each token of the backup that was revoked or replaced since."""
     node_addresses: list[NodeAddress]
+    lost_tasks: list[str]
 
     def write_nodes(self, on_progress: FileProgress) -> None:
         """Can be repeated until a node starts. Raises PetrelError."""
@@ -164,6 +167,11 @@ def prepare_restore(
         raise ConfigError(f"cannot read the revoked tokens of {cluster_path}: {error}") from error
     record_token_deletions(changes, needs_key=True)
     deleted_tokens = set(changes.get_writes(records.TOKENS))
+    lost_tasks = read_lost_tasks(cluster_path, list_task_names(snapshot))
+    charge_lost_tasks(changes, lost_tasks, metadata.created_at, now, lost_round_count)
+    for name, task in snapshot.get_all(records.TASKS).items():
+        if task.closed_at is None and has_task_closure(cluster_path, name):
+            changes.put(records.TASKS, name, msgspec.structs.replace(task, closed_at=now))
     tasks = {
         view.snapshot.task: _prepare_task(
             BackupDirectory(storage, view.snapshot.task),
@@ -185,6 +193,7 @@ def prepare_restore(
         list(node_paths),
         deleted_tokens,
         max(metadata.node_addresses, node_changes.read_node_addresses(cluster_path), key=len),
+        list(lost_tasks),
     )
 
 

@@ -1,10 +1,15 @@
 """Adding a task, which needs the cluster directory's authority."""
 
 from petrel.client.operator import OperatorClient
-from petrel.files.directories import create_directory
 from petrel.protocol.label_types import LABEL_SETTINGS, get_label_type
 from petrel.protocol.operator.tasks import FirstProxySet, NewTask, TaskDetails
 from petrel.protocol.proxy_set import compute_proxy_set_id
+from petrel.protocol.recovery.privacy_events import (
+    CLASS_COUNT_SETTING,
+    PrivacyEvent,
+    record_privacy_event,
+    select_spending_settings,
+)
 from petrel.protocol.settings import Settings, flatten_settings
 from petrel.protocol.tasks import DEFAULT_TASK, check_task_name, get_task_directory
 from petrel.provisioning import key_files
@@ -36,10 +41,9 @@ def add_task(
         if successors := default.list_key_generations()[1:]:
             generation = key_files.endorse_for_task(cluster_path, successors[-1], 1, name)
         task = client.add_task(NewTask(name, first, overrides, generation, label_type))
-        try:
-            create_directory(task_path)
-        except OSError as error:
-            raise ConfigError(f"cannot create {task_path}: {error}; repeat the command") from error
+        spending = select_spending_settings(flatten_settings(settings))
+        spending[CLASS_COUNT_SETTING] = len(findings) if settings.aggregation.has_classes else 1
+        record_privacy_event(task_path, PrivacyEvent(1, spending))
     with client.connect_to_task(name) as task_client:
         if task_client.get_proxy_set().number == 0:
             task_client.update_proxy_set(

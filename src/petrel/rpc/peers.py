@@ -164,7 +164,13 @@ class Peers(PeerTransport):
             status = self.statuses[index]
             faults = status.has_failed_step, status.has_storage_fault
             is_able = status.is_ready and status.reaches_majority
-            return not is_able, not status.is_ready, *faults, status.has_slow_disk, status.usable_bytes == 0
+            return (
+                not is_able,
+                not status.is_ready,
+                *faults,
+                status.has_slow_disk,
+                status.usable_bytes == 0,
+            )
 
         return min(self.list_operational_nodes(), key=get_rank, default=None)
 

@@ -3,6 +3,7 @@
 They outlive a restore or a rollback of the data, and each node applies its own to the new history.
 """
 
+import re
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -13,7 +14,11 @@ import structlog
 from petrel.etcd.store import MetadataStore
 from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import records
-from petrel.metadata.access.revoked_tokens import delete_revived_tokens, list_revoked_tokens
+from petrel.metadata.access.revoked_tokens import (
+    adopt_revoked_tokens,
+    delete_revived_tokens,
+    list_revoked_tokens,
+)
 from petrel.metadata.cluster import migrations
 from petrel.metadata.recovery.forks import charge_lost_version, record_reference_manifest
 from petrel.metadata.recovery.high_water_marks import find_lost_history
@@ -36,8 +41,9 @@ async def apply_reference_records(
 ) -> tuple[set[str], Manifest | None]:
     """Delete revived tokens, charge a lost version, and return both records. Raises ApiError."""
     digests, manifest = await run_on_disk(_read_records, reference_path, store.task)
-    while is_recovery_unconfirmed(store.snapshot) and await store.run_transaction(
-        delete_revived_tokens, digests, datetime.now(UTC)
+    while is_recovery_unconfirmed(store.snapshot) and (
+        await store.run_transaction(delete_revived_tokens, digests, datetime.now(UTC))
+        or await store.run_transaction(adopt_revoked_tokens, digests)
     ):
         pass
     if manifest and store.snapshot.get(records.FORK) and migrations.is_current(store.snapshot):
@@ -80,7 +86,9 @@ def _read_records(reference_path: Path, task: str) -> tuple[set[str], Manifest |
     """A damaged line matches no token, and a manifest that cannot be decoded counts as none."""
     digests, manifest = set[str](), None
     with suppress(OSError):
-        digests = set((reference_path / REVOKED_TOKENS_FILE).read_text("latin-1").split())
+        digests = set(
+            re.findall("[0-9a-f]{64}", (reference_path / REVOKED_TOKENS_FILE).read_text("latin-1"))
+        )
     with suppress(OSError, ValueError):
         manifest = msgspec.json.decode(
             (reference_path / _get_manifest_name(task)).read_bytes(), type=Manifest

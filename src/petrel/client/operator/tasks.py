@@ -5,6 +5,7 @@ from petrel.client.proxy_set import download_proxy_set
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.names import normalize_name
 from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
+from petrel.protocol.recovery.task_records import record_task_closure
 
 
 class TaskCalls(OperatorSession):
@@ -13,7 +14,13 @@ class TaskCalls(OperatorSession):
 
     def close_task(self, name: str) -> TaskDetails:
         """Abandon the task's open round, and refuse its uploads for ever."""
-        return self._post("tasks/close", TaskSelection(name), TaskDetails)
+        task = self._post("tasks/close", TaskSelection(name), TaskDetails)
+        record_task_closure(self.get_cluster_directory(), name)
+        return task
+
+    def list_lost_tasks(self) -> dict[str, float]:
+        """Return the estimated rho of each task that a restore or a rollback has lost."""
+        return self.transport.send_request("GET", "/v1/admin/tasks/lost").decode(dict[str, float])
 
     def list_overlapping_tasks(self) -> list[TaskDetails]:
         """Return the other tasks that ever had one of this one's findings and one of its images."""
@@ -23,7 +30,7 @@ class TaskCalls(OperatorSession):
         for task in others:
             with self.connect_to_task(task.name) as other:
                 other_findings, other_image_ids = other._fetch_all_names()
-            if findings & other_findings and not image_ids.isdisjoint(other_image_ids):
+            if findings & other_findings and _has_common_image(image_ids, other_image_ids):
                 overlapping.append(task)
         return overlapping
 
@@ -33,3 +40,16 @@ class TaskCalls(OperatorSession):
         findings = {normalize_name(finding) for info in infos for finding in info.findings}
         proxy_sets = (download_proxy_set(info, self.transport) for info in infos)
         return findings, {image_id for each in proxy_sets for image_id in each.image_ids}
+
+
+def _has_common_image(image_ids: set[str], other_image_ids: set[str]) -> bool:
+    """A site's table matches an image in every spelling, so each counts."""
+    if not image_ids.isdisjoint(other_image_ids):
+        return True
+    # The import takes time that the other commands should not pay.
+    import pyarrow as pa
+
+    from petrel.tables.image_index import match_moved_paths, match_respelled_ids
+
+    arrays = [pa.array(list(each), pa.large_string()) for each in (image_ids, other_image_ids)]
+    return any((match(*arrays) >= 0).any() for match in (match_respelled_ids, match_moved_paths))

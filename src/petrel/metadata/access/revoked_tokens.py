@@ -11,6 +11,7 @@ from petrel.protocol.errors import ConflictError
 
 MAX_RECENT_TOKEN_COUNT = 200
 MAX_DELETION_COUNT = 50
+MAX_ADOPTION_COUNT = 1000
 
 
 def record_token_deletions(transaction: Transaction, needs_key: bool) -> None:
@@ -51,6 +52,19 @@ def repeat_revocations(
         tokens = transaction.snapshot.get_all(records.TOKENS)
         names = sorted(tokens[digest].name for digest in deleted_digests)
         record_action(transaction, now, actor, "fork.revoke-tokens", names=names)
+
+
+def adopt_revoked_tokens(transaction: Transaction, digests: Set[str]) -> bool:
+    """List one batch of those `digests` that this history never had. Return whether there was any.
+
+    A later restore of another backup may have them as valid tokens.
+    """
+    snapshot = transaction.snapshot
+    known = {*list_revoked_tokens(snapshot), *snapshot.get_all(records.TOKENS)}
+    if batch := sorted(digests - known)[:MAX_ADOPTION_COUNT]:
+        earlier_digests = transaction.get(REVOKED_TOKENS, batch[0]) or []
+        transaction.put(REVOKED_TOKENS, batch[0], sorted({*earlier_digests, *batch}))
+    return bool(batch)
 
 
 def delete_revived_tokens(transaction: Transaction, digests: Set[str], now: datetime) -> bool:

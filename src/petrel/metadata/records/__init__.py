@@ -61,6 +61,7 @@ from petrel.metadata.records.recovery import (
     LOST_FILES,
     LOST_HISTORIES,
     LOST_RETRACTIONS,
+    LOST_TASKS,
     UNCONFIRMED_FORK,
     LostRetraction,
 )
@@ -124,6 +125,7 @@ __all__ = [
     "LOST_FILES",
     "LOST_HISTORIES",
     "LOST_RETRACTIONS",
+    "LOST_TASKS",
     "MEMBERSHIP",
     "MEMBERSHIP_CHANGE",
     "NEXT_REFERENCE_LABELS",

@@ -31,6 +31,8 @@ LOST_FILES = Table("lost-files", bool, "task")
 """By blob name: the files that were damaged in the backup from which the cluster was restored."""
 LOST_HISTORIES = Table("lost-histories", LostHistory, "task")
 """By range of versions. They are never deleted."""
+LOST_TASKS = Table("lost-tasks", float, "cluster")
+"""By name: the estimated zCDP loss of each task that a restore or a rollback has lost."""
 HISTORY_IDS = Table("history-ids", list[str], "task")
 """The random ID of each recovery since format 5, oldest first."""
 LAST_ROLLBACK = Table("last-rollback", str, "cluster")

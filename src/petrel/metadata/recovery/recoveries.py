@@ -1,6 +1,6 @@
 """Beginning a new history, which a restore and the acknowledgement of a fork both do."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 
 from msgspec.structs import asdict, replace
@@ -12,8 +12,9 @@ from petrel.metadata.cluster.membership import get_membership
 from petrel.metadata.proxy_sets.updates import keep_updates_pending
 from petrel.metadata.records import Round
 from petrel.metadata.recovery import lost_changes
-from petrel.metadata.recovery.high_water_marks import is_key_in_use
+from petrel.metadata.recovery.high_water_marks import CLOCK_EPOCH, is_key_in_use
 from petrel.metadata.recovery.lost_retractions import record_lost_retraction
+from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
 from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_settings, list_rounds
 from petrel.metadata.rounds.transitions import create_round, mark_round_abandoned
 from petrel.metadata.teachers.publication import get_latest_version
@@ -23,6 +24,7 @@ from petrel.protocol.messages import Retraction
 from petrel.protocol.operator.access import KeyGeneration
 from petrel.protocol.operator.rounds import Pause
 from petrel.protocol.recovery.forks import ForkReport, LostHistory
+from petrel.protocol.recovery.privacy_events import PrivacyEvent
 
 HISTORY_ID_BYTES = 16
 
@@ -82,6 +84,7 @@ def acknowledge_fork(
     report: ForkReport,
     history_id: str,
     generation: KeyGeneration | None,
+    lost_tasks: Mapping[str, list[PrivacyEvent]],
     rule: RoundRule,
     archived_retractions: Sequence[Retraction],
     actor: str,
@@ -98,6 +101,8 @@ def acknowledge_fork(
     if recorded != fork:
         raise ConflictError("the evidence of the fork has changed; review it again")
     transaction.delete(records.UNCONFIRMED_FORK, "")
+    start = lost.diverged_after or snapshot.get(records.FIRST_START) or CLOCK_EPOCH
+    charge_lost_tasks(transaction, lost_tasks, start, now)
     if fork.lost_key or generation:
         _add_generation(transaction, generation, lost.last_round + 1)
     if fork.lost_key:

@@ -139,7 +139,8 @@ class ForkAcknowledgement(Request, frozen=True):
     """`seen_version` is that of the fork's manifest, or 0. See also ForkAssumptions.
 
     A fork with a lost key needs `generation`, from the round after those of the report whose
-    `marks.time` is `assessed_at`.
+    `marks.time` is `assessed_at`. `lost_tasks` has the cluster directory's events of each task that
+    the cluster lacks.
     """
 
     seen_version: VersionOrZero
@@ -150,3 +151,4 @@ class ForkAcknowledgement(Request, frozen=True):
     started_at: Annotated[datetime, Meta(tz=True)] | None = None
     assessed_at: Annotated[datetime, Meta(tz=True)] | None = None
     generation: KeyGeneration | None = None
+    lost_tasks: dict[str, list[PrivacyEvent]] = field(default_factory=dict)

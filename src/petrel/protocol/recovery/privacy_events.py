@@ -21,6 +21,8 @@ SPENDING_SETTINGS = (
     "aggregation.clip_radius_logits",
     "round.period_seconds",
 )
+CLASS_COUNT_SETTING = "aggregation.class_count"
+"""The first event of a further task has it too, since no other record of that task may survive."""
 
 
 class PrivacyEvent(msgspec.Struct, frozen=True, omit_defaults=True):

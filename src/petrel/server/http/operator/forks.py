@@ -25,6 +25,7 @@ from petrel.protocol.recovery.forks import (
     LostHistory,
     RevokedTokens,
 )
+from petrel.protocol.tasks import check_task_name
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.retractions import list_retractions
 from petrel.server.cluster_keys import ClusterKeys
@@ -74,6 +75,7 @@ class ForkHandlers:
                 report,
                 history_id,
                 body.generation,
+                {check_task_name(name): events for name, events in body.lost_tasks.items()},
                 self.rule,
                 retractions,
             )

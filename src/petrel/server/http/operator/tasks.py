@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
 from petrel.metadata.cluster import tasks
 from petrel.metadata.cluster.task_views import list_task_snapshots
 from petrel.metadata.rounds.queries import RoundRule
@@ -21,6 +22,11 @@ class TaskHandlers:
     async def list_tasks(self) -> list[TaskDetails]:
         """Every task, the default one first. The others have its routes under /v1/tasks/NAME."""
         return list(map(tasks.describe_task, list_task_snapshots(await self.store.read_snapshot())))
+
+    @operator_route("GET", "tasks/lost")
+    async def list_lost_tasks(self) -> dict[str, float]:
+        """The estimated privacy loss (rho) of each task that a restore or a rollback has lost."""
+        return dict((await self.store.read_snapshot()).get_all(records.LOST_TASKS))
 
     @operator_route("POST", "tasks")
     async def add_task(self, caller: Caller, body: NewTask) -> TaskDetails:
