@@ -8,7 +8,7 @@ A model that worked on the learner saw it with an empty model cache.
 
 ## Cause
 
-httpcore2 2.19 passes the connect timeout to `epoll`, which takes at most 24 days. The environment's `HF_HUB_ETAG_TIMEOUT` was longer. Release 2.18.5 lacks that code, and Petrel's own download was not affected.
+httpcore2 2.19 passes the connect timeout to `epoll`, which takes at most 24 days. The environment's `HF_HUB_ETAG_TIMEOUT` was longer. Release 2.18.5 lacks that code.
 
 ## Fix
 
