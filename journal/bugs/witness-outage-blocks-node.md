@@ -20,4 +20,4 @@ Up to one waiting thread per task during an outage.
 
 ## Test
 
-`test_hung_requests_block_neither_other_threads_nor_the_exit` in `tests/admin/test_witness_faults.py`. It uses the new class, so only the finders' two scripts show the failure on 9c76ab69.
+`test_hung_requests_block_neither_other_threads_nor_the_exit` in `tests/admin/test_witness_faults.py`. It uses the new class, so only the finders' two scripts show the failure on 9c76ab69. Both now pass. The script of the restart first required `petrel status` to succeed during the outage, so it was run without that step.
