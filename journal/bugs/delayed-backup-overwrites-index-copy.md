@@ -21,3 +21,6 @@ the two writes leaves them different, with all files of both, and must still ver
 excluded, gets no more backups.
 
 **Tests.** The first three of `tests/admin/test_object_storage_faults.py`.
+
+The finder's script passes. Its variant for a store that ignores conditions waits for a write of the
+index, which never comes now. A copy that requires a failed command and no stored index passes.
