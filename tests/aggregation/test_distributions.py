@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from scipy.special import softmax
 
-from petrel.aggregation import AggregationSettings, Aggregator
+from petrel.aggregation import AggregationSettings, Aggregator, choose_network_settings
 from petrel.aggregation.distributions import project_codes, project_state
 from petrel.aggregation.state import (
     Tier,
@@ -18,6 +18,7 @@ from petrel.aggregation.state import (
     select_released_cells,
     update_state,
 )
+from petrel.aggregation.statistics import FindingParameters
 from petrel.metadata.recovery.lost_history import revise_rho
 from petrel.protocol.accounting import project_privacy
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, decode_codes
@@ -27,9 +28,11 @@ from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.recovery.forks import LostHistory
 from petrel.protocol.settings import Settings, apply_new_values
 from petrel.server.publishing.teacher_slices import decode_state, encode_slice
+from tests.aggregation.vote_histories import find_wrong_labels
 from tests.metadata.test_forks import create_manifest
 
 SETTINGS = apply_label_type(AggregationSettings(), "categorical", 4)
+FINDINGS = [FindingParameters()] * 4
 SITE_COUNT, IMAGE_COUNT = 40, 600
 
 
@@ -38,10 +41,12 @@ def sum_rows(codes):
 
 
 def create_random_state():
-    """Return cells of every tier, and cells that were never released."""
+    """Return cells of every tier, and cells that were never released. A row sums to about 1."""
     generator, state = np.random.default_rng(0), np.zeros((2000, 4), np.uint32)
     for _ in range(2):
-        centers = generator.integers(0, MAX_CODE * 8, state.shape, np.int32)
+        codes = project_codes(generator.integers(0, MAX_CODE, state.shape, np.int32))
+        centers = 8 * codes + generator.integers(-40, 40, state.shape, np.int32)
+        centers = centers.clip(0, 8 * MAX_CODE)
         tiers = generator.choice(np.uint8([1, 2, 3]), state.shape, p=[0.15, 0.1, 0.75])
         state = update_state(state, centers, tiers, state == 0)
     return state
@@ -65,7 +70,7 @@ def test_projected_rows_sum_to_1_and_keep_their_order(class_count):
 
 def test_row_has_the_lowest_tier_of_its_cells_which_keep_their_centers():
     state = create_random_state()
-    projected = project_state(state, SETTINGS)
+    projected = project_state(state, SETTINGS, FINDINGS)
 
     for include_provisional in (False, True):
         codes = get_teacher_codes(projected, include_provisional)
@@ -78,18 +83,18 @@ def test_row_has_the_lowest_tier_of_its_cells_which_keep_their_centers():
     for tier in Tier:
         tiers = np.full(state.shape, tier, np.uint8)
         assert np.array_equal(*(select_released_cells(s, tiers) for s in (projected, state)))
-    assert np.array_equal(project_state(projected, SETTINGS), projected)
-    assert project_state(state, AggregationSettings()) is state
+    assert np.array_equal(project_state(projected, SETTINGS, FINDINGS), projected)
+    assert project_state(state, AggregationSettings(), FINDINGS) is state
 
 
 def test_projected_state_is_restored_from_its_files_or_estimated_from_its_labels():
-    state = project_state(create_random_state(), SETTINGS)
+    state = project_state(create_random_state(), SETTINGS, FINDINGS)
     codes, all_codes = get_teacher_codes(state), get_teacher_codes(state, True)
     residuals = encode_slice(state, 0 * state).parts["residuals"]
 
     assert np.array_equal(decode_state(all_codes.ravel(), residuals), state.ravel())
     estimated = estimate_state(codes, all_codes)
-    assert np.array_equal(project_state(estimated, SETTINGS), estimated)
+    assert np.array_equal(project_state(estimated, SETTINGS, FINDINGS), estimated)
 
 
 def test_teacher_has_distributions_under_attack_and_withholds_an_image_that_lacks_a_class():
@@ -110,6 +115,52 @@ def test_teacher_has_distributions_under_attack_and_withholds_an_image_that_lack
     np.testing.assert_array_equal(aggregator.get_labels(True), labels)
     with pytest.raises(ValueError, match="changes the classes"):
         aggregator.change_proxy_set(range(IMAGE_COUNT), [0, 1, 2, 3, -1])
+
+
+def combine_classes(votes):
+    """Yield three versions of all published labels, for `votes` [site, image, class]."""
+    settings = choose_network_settings(len(votes)) | {"label_type": "categorical"}
+    aggregator = Aggregator(*votes.shape, settings=settings, secret=bytes(32))
+    for _ in range(3):
+        yield aggregator.combine_round(dict(enumerate(votes)), include_provisional=True)
+
+
+def count_wrong_labels(labels, votes):
+    return find_wrong_labels(labels.ravel(), votes.reshape(len(votes), -1)).sum()
+
+
+@pytest.mark.parametrize("smoothing", [0, 0.01, 0.1])
+def test_class_without_votes_gets_no_probability_where_confident_sites_split(smoothing):
+    generator = np.random.default_rng(0)
+    grades = np.rint(generator.normal(generator.uniform(0, 4, 2000), 0.7, (60, 2000))).clip(0, 4)
+    votes = (1 - smoothing) * np.eye(5)[grades.astype(int)] + smoothing / 5
+    has_clear_majority = (votes > 0.5).mean(axis=0).max(axis=1) > 0.7
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, votes) <= 0.005 * np.isfinite(labels).sum()
+        assert np.isfinite(labels[has_clear_majority]).mean() > 0.95
+
+
+def test_sites_that_abstain_on_a_class_do_not_lower_its_label():
+    generator = np.random.default_rng(0)
+    classes = generator.choice(3, 2000, p=[0.6, 0.35, 0.05])
+    logits = generator.normal(np.array([[6, 0, 0], [0, 6, 0], [0, 3, 6]])[classes], 0.5)
+    logits = generator.normal(logits, 0.5, (200, *logits.shape))
+    votes = softmax(logits, axis=2)
+    votes[86:, :, :2], votes[86:, :, 2] = softmax(logits[86:, :, :2], axis=2), np.nan
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, votes) == 0
+        assert np.isfinite(labels[classes != 2]).all()
+
+
+def test_rows_of_scattered_votes_are_published_despite_a_large_shift():
+    generator = np.random.default_rng(0)
+    votes = softmax(generator.normal(generator.normal(0, 2, (500, 30)), 2, (60, 500, 30)), axis=2)
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, votes) == 0
+        assert np.isfinite(labels).mean() > 0.99
 
 
 def test_ledger_charges_one_prediction_for_every_class():

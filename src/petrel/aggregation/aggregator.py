@@ -309,7 +309,7 @@ class Aggregator:
             state[shard] = combine_shard(
                 inputs, statistics, noise_key, shard.start, votes, parent[shard], levels
             )
-            state[shard] = project_state(state[shard], inputs.settings)
+            state[shard] = project_state(state[shard], inputs.settings, statistics.findings)
         if not inputs.part.is_whole:
             is_withdrawn = partial_rounds.select_withdrawn_findings(
                 self.rosters, self.settings, self._min_contributors

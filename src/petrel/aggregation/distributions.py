@@ -1,10 +1,11 @@
 """Makes each image's labels a distribution over the classes of a categorical or ordinal task.
 
-It reads only the noisy state, so it costs no privacy. It changes no center and no flag that a
-later round's votes depend on, and it is idempotent. All arithmetic is integer.
+It reads only the noisy state and the site statistics, so it costs no privacy. It changes no center
+and no flag that a later round's votes depend on, and it is idempotent. All arithmetic is integer.
 journal/label-types.md has the alternatives.
 """
 
+from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
@@ -12,17 +13,43 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.state import State, Tier, get_cell_codes, get_tiers, replace_labels
+from petrel.aggregation.statistics import FindingParameters
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, get_decoding_table
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
 
 PROBABILITY_ONE = 2**24
 """Every float16 probability is a multiple of its inverse."""
+MAX_PROBABILITY_CHANGE = 0.04
+SHIFT_LIMIT_RANGE = (14, 49)
+"""In codes. A larger change than MAX_PROBABILITY_CHANGE may shift a label by its class's vote
+spread, within this range. Beyond that, the label would leave its votes."""
+MIN_CHANGEABLE_CODE = 75
+"""The largest shift takes a lower code to at most MAX_PROBABILITY_CHANGE."""
+SPREAD_QUANTILE = 1 / 4
 
 
-def project_state(state: State, settings: AggregationSettings) -> State:
+def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
+    """Return an interquartile range that most images' votes `codes` [site, image] reach.
+
+    In a normal distribution, that is about the distance from the median to the 90th percentile.
+    `fault_budget` sites cannot widen unanimous votes.
+    """
+    ordered = np.sort(np.ascontiguousarray(codes.T), axis=1, kind="stable")
+    last_indices = (ordered != NAN_CODE).sum(axis=1) - 1
+    indices = np.minimum(np.maximum(last_indices // 4, fault_budget), last_indices // 2)
+    ranks = np.stack([indices, last_indices // 2, last_indices - indices], axis=1)
+    lower, medians, upper = np.take_along_axis(ordered, ranks, axis=1).T
+    spreads = (upper - lower)[medians >= MIN_CHANGEABLE_CODE]
+    return int(np.quantile(spreads, SPREAD_QUANTILE, method="lower")) if len(spreads) else 0
+
+
+def project_state(
+    state: State, settings: AggregationSettings, findings: Sequence[FindingParameters]
+) -> State:
     """Give each row of `state` [image, class] its lowest tier, and labels that sum to 1.
 
-    The state of a multi-label task is returned unchanged.
+    A row is withheld if that would take a label far from its center. The state of a multi-label
+    task is returned unchanged.
     """
     if not settings.has_classes:
         return state
@@ -30,9 +57,13 @@ def project_state(state: State, settings: AggregationSettings) -> State:
         raise ValueError(f"state has {state.shape[1]} columns; expected {settings.class_count}")
     tiers = np.maximum(get_tiers(state).min(axis=1, keepdims=True), Tier.WITHHELD.value)
     codes = get_cell_codes(state)
-    return replace_labels(
-        state, np.where(tiers > Tier.WITHHELD, project_codes(codes), codes), tiers
-    )
+    projected, probabilities = project_codes(codes), _get_probability_table()
+    changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
+    max_shifts = np.clip([finding.vote_spread for finding in findings], *SHIFT_LIMIT_RANGE)
+    is_distant = np.abs(projected - codes) > max_shifts
+    is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
+    tiers[is_distant.any(axis=1)] = Tier.WITHHELD
+    return replace_labels(state, np.where(tiers > Tier.WITHHELD, projected, codes), tiers)
 
 
 def project_codes(codes: Integers) -> Integers:

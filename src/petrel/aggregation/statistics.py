@@ -88,6 +88,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     """Whether the alignment includes one."""
     has_image_type_bias: bool = False
     """See `level_conflicts`. It changes no label, and only informs the operator."""
+    vote_spread: int = 0
+    """In codes, and only for a class. See `distributions.measure_vote_spread`."""
 
 
 class FindingVoters(NamedTuple):

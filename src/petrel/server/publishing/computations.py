@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from petrel import aggregation
-from petrel.aggregation import AggregationSettings, RoundInputs, SiteStatistics
+from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.collusion_scan import first_releases
 from petrel.aggregation.distributions import project_state
 from petrel.aggregation.levels import Mask
@@ -86,18 +86,24 @@ def combine_findings(
     return state
 
 
-def encode_shard(state: State, parent_state: State, settings: AggregationSettings) -> TeacherSlice:
+def encode_shard(
+    state: State, parent_state: State, shared_value: SharedValue[ShardInputs]
+) -> TeacherSlice:
     """The states have every finding, which the projection of a row needs."""
-    return encode_slice(project_state(state, settings), parent_state)
+    return encode_slice(_project_rows(state, shared_value.load_value()), parent_state)
 
 
 def encode_strata(
     state: State,
     parent_state: State,
-    settings: AggregationSettings,
+    shared_value: SharedValue[ShardInputs],
     rows: Indices,
     is_withdrawn: Mask,
 ) -> TeacherSlice:
     """Like `encode_shard`, for a partial round: `state` has only the `rows` of `parent_state`."""
-    merged = merge_part_state(parent_state, rows, project_state(state, settings), is_withdrawn)
-    return encode_slice(merged, parent_state)
+    projected = _project_rows(state, shared_value.load_value())
+    return encode_slice(merge_part_state(parent_state, rows, projected, is_withdrawn), parent_state)
+
+
+def _project_rows(state: State, shared: ShardInputs) -> State:
+    return project_state(state, shared.inputs.settings, shared.statistics.findings)

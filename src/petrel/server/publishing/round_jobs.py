@@ -229,7 +229,7 @@ class RoundJobs:
         plan, pool, state = workspace.plan, workspace.tiles.pool, np.hstack(parts)
         settings = workspace.closed.inputs.settings
         if (rosters := workspace.closed.rosters) is None:
-            return await pool.run_job(computations.encode_shard, state, cells, settings)
+            return await pool.run_job(computations.encode_shard, state, cells, shared)
         parent = await self._parents.load_state(key.parent_version, plan.proxy_set.number)
         parent_minimum = self._get_min_contributors(key.parent_version)
         is_withdrawn = select_withdrawn_findings(rosters, settings, parent_minimum)
@@ -237,7 +237,7 @@ class RoundJobs:
         rows = plan.get_set_rows(np.arange(images.start, images.stop)) - strata.start
         cells = parent.cells[strata.start : strata.stop]
         return await pool.run_job(
-            computations.encode_strata, state, cells, settings, rows, is_withdrawn
+            computations.encode_strata, state, cells, shared, rows, is_withdrawn
         )
 
     def _get_min_contributors(self, version_number: int) -> int:
