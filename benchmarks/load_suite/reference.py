@@ -61,6 +61,7 @@ class ReferenceFinding:
             (parent // 2**16 + 8) % 16 - 8,
             (parent // 2**20 % 8 - 1).clip(min=0),
         )
+        missed_counts, evidence = was_trusted * (parent // 2**20 % 8), ~was_trusted * evidence
         centers = np.where(was_released, 8 * codes + parent // 8 % 32 - 16, 0)
         counts = (self.votes != NAN_CODE).sum(axis=0)
         has_quorum, has_contributors = (
@@ -68,8 +69,10 @@ class ReferenceFinding:
             counts >= self.settings.min_contributors,
         )
         is_first = (has_quorum & ~had_quorum) | (has_contributors & ~was_released)
+        is_stale = has_quorum & (missed_counts == 2)
+        was_trusted &= ~is_stale
         is_retested = has_quorum & had_quorum & ~was_trusted
-        is_retested &= (evidence > 0) | (self.round_number % 2 == 0)
+        is_retested &= is_stale | (evidence > 0) | (self.round_number % 2 == 0)
         is_moved = (has_quorum | (has_contributors & ~had_quorum)) & ~is_first & ~is_retested
 
         moved, next_run_lengths = self._update_centers(centers, run_lengths)
@@ -92,9 +95,11 @@ class ReferenceFinding:
         moves = self.stride * _divide_rounding(offsets, 8 * self.stride)
         moves[(offsets >= -deadband) & (offsets < deadband)] = 0
         codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
-        tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
+        is_published = has_quorum | (has_contributors & ~had_quorum)
+        tiers = np.select([is_trusted, is_published], [TRUSTED, PROVISIONAL], WITHHELD)
         is_unverified = (had_quorum | has_quorum) & ~(was_trusted | is_trusted)
         state = is_unverified * 2**20 * (evidence + 1) + 2**16 * (run_lengths % 16)
+        state += 2**20 * (was_trusted & ~has_quorum) * np.minimum(missed_counts + 1, 2)
         state += 2**23 * np.where(is_moved | is_first, self.has_level_correction, parent // 2**23)
         state += (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers
@@ -144,7 +149,9 @@ class ReferenceFinding:
         lengths = np.abs(run_lengths) * is_continued + (
             (percentages > 60) & (excesses > 0) & (np.abs(released) > 2048)
         )
-        return _move_centers(centers, shifts, steps), np.sign(shifts) * lengths.clip(max=4)
+        max_moves = 2 * 8 * sum(radii)
+        moved = _move_centers(centers, shifts, steps).clip(centers - max_moves, centers + max_moves)
+        return moved, np.sign(shifts) * lengths.clip(max=4)
 
     def _estimate_shifts(
         self, released: Integers, sensitivities: Integers, width: Integers | int
@@ -177,14 +184,16 @@ class ReferenceFinding:
         has_voted = self.votes != NAN_CODE
         is_unlimited = has_voted & ~(self.is_in_correlated_group | self.is_excluded)[:, None]
 
-        def count_support(is_counted: NDArray[np.bool_], radius: int) -> Integers:
-            low_counts = (is_counted & (self.votes <= codes + radius)).sum(axis=0)
-            high_counts = (is_counted & (self.votes >= codes - radius)).sum(axis=0)
+        def count_support(votes: Codes, is_counted: NDArray[np.bool_], radius: int) -> Integers:
+            low_counts = (is_counted & (votes <= codes + radius)).sum(axis=0)
+            high_counts = (is_counted & (votes >= codes - radius)).sum(axis=0)
             return np.asarray(np.minimum(low_counts, high_counts))
 
-        surpluses = count_support(has_voted, radius) - self.fault_budget
+        raw_counts = count_support(self.raw_votes, has_voted, min(radius + 14, 49))
+        counts = np.minimum(count_support(self.votes, has_voted, radius), raw_counts)
+        surpluses = counts - self.fault_budget
         if (self.is_in_correlated_group | self.is_excluded).any():
-            near_counts = count_support(is_unlimited, 2 * sum(self.window) // 3)
+            near_counts = count_support(self.votes, is_unlimited, 2 * sum(self.window) // 3)
             has_limit = 2 * is_unlimited.sum(axis=0) > has_voted.sum(axis=0)
             surpluses = np.where(has_limit, np.minimum(surpluses, near_counts), surpluses)
         return surpluses * self._get_sensitivities(precision) + self.sample_noise(pass_index)
@@ -220,8 +229,8 @@ class ReferenceFinding:
             raw_distances = self.raw_votes - ramp_starts.astype(np.int16)
             high_sum = (has_voted * raw_distances.clip(0, ramp_width)).sum(axis=0)
             raw_limits.append((high_sum - high_count * ramp_width) * width // ramp_width)
-        guarded = residual_sums.clip(MAX_WEIGHT * raw_limits[0], MAX_WEIGHT * raw_limits[1])
-        guarded = guarded.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
+        limits = (rank - low_counts) * max_change, (high_counts - rank) * max_change
+        guarded = residual_sums.clip(*limits).clip(*(MAX_WEIGHT * limit for limit in raw_limits))
         return np.asarray(np.where(counts >= self.quorum, guarded, residual_sums))
 
     def _get_sensitivities(self, precision: int) -> Integers:

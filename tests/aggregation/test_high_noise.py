@@ -40,7 +40,7 @@ def test_settings_for_any_network_size_are_accepted_while_its_sites_enrol():
             check_noise_level(enrolled_count, settings)
 
 
-def test_stored_settings_with_too_much_noise_make_every_label_provisional():
+def test_stored_settings_with_too_much_noise_withhold_every_label():
     rng = np.random.default_rng(0)
     uploads = dict(enumerate(expit(rng.normal(rng.normal(-3, 2, (2000, 1)), 0.5, (8, 2000, 1)))))
     aggregator = Aggregator(8, 2000, 1, settings=choose_network_settings(8), secret=SECRET)
@@ -49,5 +49,4 @@ def test_stored_settings_with_too_much_noise_make_every_label_provisional():
 
     aggregator.settings = AggregationSettings(min_contributors=3)
 
-    assert np.isnan(aggregator.combine_round(uploads)).all()
-    np.testing.assert_array_equal(aggregator.get_labels(include_provisional=True), trusted_labels)
+    assert np.isnan(aggregator.combine_round(uploads, include_provisional=True)).all()

@@ -106,6 +106,26 @@ def test_provisional_labels_of_scattered_honest_sites_become_trusted_with_a_rost
     assert find_wrong_labels(labels, votes).sum() == 0
 
 
+def test_labels_that_lose_their_quorum_are_not_published_while_their_votes_have_moved(rng):
+    """The quorum is 46, and 32 with the roster of the 40 remaining sites."""
+    logits = rng.normal(rng.normal(np.where(rng.random(2000) < 0.1, 2, -4), 0.5), 0.5, (100, 2000))
+    aggregator = Aggregator(100, 2000, 1, secret=SECRET)
+    aggregator.combine_round(dict(enumerate(expit(logits)[..., None])))
+    logits[:, ::20], logits[40:] = rng.normal(2, 0.5, (100, 100)), np.nan
+    votes = expit(logits)
+    uploads = dict(enumerate(votes[..., None]))
+
+    for _ in range(3):
+        labels = aggregator.combine_round(uploads, include_provisional=True)[:, 0]
+        assert not find_wrong_labels(labels, votes).any()
+    aggregator.rosters[40:] = False
+    for _ in range(20):
+        labels = aggregator.combine_round(uploads)[:, 0]
+        assert not find_wrong_labels(labels, votes).any()
+        assert np.isfinite(labels).mean() > 0.9
+    assert np.isfinite(labels).all()
+
+
 def test_saturated_negatives_are_not_stretched_into_positives(rng):
     check_honest_rounds(expit(rng.normal(rng.normal(-18, 2.5, 20_000), 0.3, (100, 20_000))))
 

@@ -10,6 +10,7 @@ from load_suite.check import release_images
 
 from petrel.aggregation import combine_shard, get_teacher_codes
 from petrel.aggregation.cell_windows import MAX_WIDENED_RADIUS, WIDTH_FACTORS, Radii
+from petrel.aggregation.guards import RAW_GUARD_RADIUS
 from petrel.aggregation.state import (
     Tier,
     convert_version_2_state,
@@ -23,7 +24,6 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
-from tests.expected_failures import expect_failure
 
 NOISE_KEY = bytes(range(32))
 NOISELESS = {"noise_sigma_logits": 1e-6}
@@ -106,6 +106,16 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
 @PROPERTY
 @given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96, 213]))
 def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights(seed, width, step):
+    check_distance_from_honest_votes(seed, width, step, is_miscalibrated=False)
+
+
+@PROPERTY
+@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96, 213]))
+def test_trusted_label_stays_near_the_raw_honest_votes_for_any_calibration(seed, width, step):
+    check_distance_from_honest_votes(seed, width, step, is_miscalibrated=True)
+
+
+def check_distance_from_honest_votes(seed, width, step, is_miscalibrated):
     """The faulty sites have all the weight that they can, and any honest site may be screened."""
     rng = np.random.default_rng(seed)
     votes = generate_votes(rng, (200, 1, 300))
@@ -116,10 +126,15 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
     statistics = create_statistics(
         weights, False, width, step, is_in_correlated_group=is_in_correlated_group, outlier_step=213
     )
+    margin = 2
+    if is_miscalibrated:
+        statistics.sites["offset"] += rng.normal(rng.uniform(-150, 150), 20, (200, 1))
+        statistics.sites["bias_radius"] = statistics.sites["upper_bias_radius"] = np.inf
+        margin += RAW_GUARD_RADIUS
     honest = np.ma.masked_equal(
         store_votes(votes).codes[30:, 0][weights[30:, 0] > 0], NAN_CODE
     ).astype(int)
-    state, limits = None, np.full(300, 2 * width + 2)
+    state, limits = None, np.full(300, 2 * width + margin)
     for _ in range(12):
         votes[:30] = rng.choice([0, MAX_CODE, MAX_CODE, MAX_CODE, NAN_CODE], 300)
         state = release(votes, state, statistics, **NOISELESS)
@@ -130,13 +145,11 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
         assert is_trusted.mean() > 0.2
         assert (distances - limits)[is_trusted].max() <= 0
         is_widened = WIDTH_FACTORS[np.abs(get_run_lengths(state)[:, 0])] > 1
-        limits[is_widened] = 2 * max(width, MAX_WIDENED_RADIUS) + 2
+        limits[is_widened] = 2 * max(width, MAX_WIDENED_RADIUS) + margin
 
 
-@expect_failure("the longest step moves a center by 2.25 widths, past the honest votes")
 def test_longest_step_stays_within_two_widths_of_a_wide_window():
-    test = test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
-    test.hypothesis.inner_test(seed=9884, width=52, step=8)
+    check_distance_from_honest_votes(seed=9884, width=52, step=8, is_miscalibrated=False)
 
 
 @pytest.mark.parametrize("honest_weight", [1, 8, MAX_WEIGHT])
@@ -237,9 +250,18 @@ def test_provisional_votes_never_reach_a_trusted_label():
     withheld = release_codes(10, 250, held)
 
     assert get_labels(trusted) == (100, 100)
-    assert get_labels(held) == (NAN_CODE, 100)
-    assert get_labels(withheld) == (NAN_CODE, NAN_CODE)
-    assert release_codes(600, 104, withheld) == release_codes(600, 104, trusted)
+    assert get_labels(held) == get_labels(withheld) == (NAN_CODE, NAN_CODE)
+    assert release_codes(600, 104, held) == release_codes(600, 104, trusted)
+    assert release_codes(600, 104, withheld) == trusted
+
+
+@pytest.mark.parametrize("missed_count", [2, 3, 9])
+def test_stale_label_is_provisional_if_its_votes_have_moved(missed_count):
+    state = release_codes(600, 100)
+    for _ in range(missed_count):
+        state = release_codes(100, 200, state)
+
+    assert get_labels(release_codes(600, 200, state)) == (NAN_CODE, 100)
 
 
 @pytest.mark.parametrize("code", [0, 1, 60, 200, MAX_CODE])

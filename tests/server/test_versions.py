@@ -28,8 +28,12 @@ RULE_SETTINGS = {name: value for name, value in SETTINGS.items() if "aggregation
 
 
 def create_uploads(round_number):
-    """Blocks of 100 images have 1 to 6 votes, and each block has another count in each round."""
+    """Blocks of 100 images have 1 to 6 votes, and each block has another count in each round.
+
+    The last block never has a quorum, because a cell that loses one is no longer provisional.
+    """
     vote_counts = (np.arange(IMAGE_COUNT) // 100 + 2 * round_number) % SITE_COUNT + 1
+    vote_counts[-100:] = RULE_SETTINGS["aggregation.min_contributors"]
     uploads = {
         index: create_predictions(10 * round_number + index, IMAGE_COUNT)
         for index in range(SITE_COUNT)

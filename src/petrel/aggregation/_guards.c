@@ -61,11 +61,11 @@ CLONED static void guard_row(Parameters p, Py_ssize_t count, const int32_t *rest
     for (Py_ssize_t i = 0; i < count; i++) {
         int32_t votes = fields[VOTE_COUNTS * count + i], sum = fields[WEIGHTED_SUMS * count + i];
         int32_t width = widths[i], ramp_width = get_ramp_width(width);
-        int32_t guarded = clip(sum, divide(excesses[i] * width, ramp_width) * p.max_weight,
-                               divide(excesses[count + i] * width, ramp_width) * p.max_weight);
         int32_t surplus = votes - ranks[i], max_change = p.max_weight * width;
-        guarded = clip(guarded, (fields[ABOVE_COUNTS * count + i] - surplus) * max_change,
-                       (surplus - fields[BELOW_COUNTS * count + i]) * max_change);
+        int32_t guarded = clip(sum, (fields[ABOVE_COUNTS * count + i] - surplus) * max_change,
+                               (surplus - fields[BELOW_COUNTS * count + i]) * max_change);
+        guarded = clip(guarded, divide(excesses[i] * width, ramp_width) * p.max_weight,
+                       divide(excesses[count + i] * width, ramp_width) * p.max_weight);
         sums[i] = votes >= p.quorum ? guarded : sum;
     }
 }

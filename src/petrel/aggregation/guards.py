@@ -3,9 +3,10 @@
 They count sites, not weights, so they hold even if the weights were deceived. The further the rank
 exceeds the fault budget, the faster a center returns.
 
-The *raw guard* comes first, and reads uncalibrated votes: a calibration can be wrong for an image.
-A vote's count rises from 0 to 1 over a *ramp* of 3/4 of a width. With a shorter one, a center would
-overshoot the limits; a longer one would hold it near the mean of scattered votes.
+The *raw guard* reads uncalibrated votes, and overrides the other, because a calibration can be
+wrong for an image. In it, a vote's count rises from 0 to 1 over a *ramp* of 3/4 of a width. With a
+shorter one, a center would overshoot the limits; a longer one would hold it near the mean of
+scattered votes.
 """
 
 from collections.abc import Callable

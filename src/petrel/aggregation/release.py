@@ -26,6 +26,7 @@ from petrel.aggregation.state import (
     select_corrected_cells,
     select_previously_trusted_cells,
     select_released_cells,
+    select_stale_cells,
     update_state,
 )
 from petrel.aggregation.statistics import MAX_WEIGHT, SiteStatistics
@@ -37,8 +38,10 @@ from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION, SIGMA
 OUTLIER_NOISE = SIGMA * 7 // 4
 MIN_RUN_SUM = 2 * SIGMA
 MAX_STEP = windows.UNIT_STEP * 9 // 4
+MAX_MOVE_WIDTHS = 2
 STEP_LIMIT_DIVISOR = 4 * SIGMA * MAX_WEIGHT // windows.UNIT_STEP
-"""No update adds more noise than a quarter of the window. The guarantee needs both limits."""
+"""No update adds more noise than a quarter of the window. The guarantee needs this limit, and
+those on a step and on a move."""
 
 
 def combine_shard(
@@ -69,11 +72,12 @@ def combine_shard(
     residuals = tile.sum_residuals(centers, radii, statistics.voters)
     tiers = tile.get_tiers(residuals.vote_counts)
     is_updated, is_first_release = select_released_cells(parent, tiers)
-    has_quorum, is_verified = tiers == Tier.TRUSTED.value, select_previously_trusted_cells(parent)
+    has_quorum, is_stale = tiers == Tier.TRUSTED.value, select_stale_cells(parent)
+    is_verified = select_previously_trusted_cells(parent) & ~is_stale
 
     evidence = get_evidence(parent)
     is_retested = is_updated & has_quorum & ~is_verified
-    is_retested &= (evidence > 0) | (inputs.cycle_number % support.RETEST_PERIOD == 0)
+    is_retested &= is_stale | (evidence > 0) | (inputs.cycle_number % support.RETEST_PERIOD == 0)
     residuals = tile.substitute_support(residuals, centers, is_retested, is_retest=True)
     precisions = [finding.precision for finding in findings]
     released, shifts, sensitivities = mechanism.add_noise(residuals, 0, precisions)
@@ -82,7 +86,9 @@ def combine_shard(
     excesses = _compute_excesses(inputs, radii, released, sensitivities)
     steps = _choose_steps(statistics, residuals, excesses, sensitivities, is_widened)
     is_moved = is_updated & ~is_retested
-    centers = np.where(is_moved, windows.move_centers(centers, shifts, steps), centers)
+    max_moves = MAX_MOVE_WIDTHS * (radii.lower + radii.upper) << CENTER_BITS
+    moves = (windows.move_centers(centers, shifts, steps) - centers).clip(-max_moves, max_moves)
+    centers = centers + is_moved * moves
     is_significant = (excesses > 0) & (np.abs(released) > MIN_RUN_SUM)
     run_lengths = np.where(
         is_moved & has_quorum,

@@ -4,14 +4,16 @@
 | ------ | ------------------------------------------------------------------- |
 | 24..31 | the published code XOR the cell's own; 0 in a multi-label task      |
 | 23     | 1 if the center has the level correction (`alignment.py`)           |
-| 20..22 | 1 plus the evidence (`support.py`) of an unverified cell, or else 0 |
+| 20..22 | 1 plus the evidence (`support.py`) of an unverified cell; with bit  |
+|        | 2, the number of consecutive rounds without a quorum, up to 2       |
 | 16..19 | the run length (`cell_windows.py`), in two's complement             |
 | 8..15  | the published code                                                  |
 | 3..7   | the center minus the cell's own code, in eighths of a code, plus 16 |
-| 2      | 1 if any version so far has published the cell as trusted           |
+| 2      | 1 if the cell was trusted when it last had a quorum                 |
 | 0..1   | the Tier in this version                                            |
 
-A cell is *unverified* if it has had a quorum, but has not passed the support test.
+A cell is *unverified* if it has had a quorum, but has not passed the support test. It is *stale* if
+it was trusted, and has since missed STALE_ROUND_COUNT rounds; its votes may have moved meanwhile.
 
 A cell publishes its *own code*, unless `distributions.py` projects its row.
 The own code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
@@ -35,6 +37,8 @@ CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
+STALE_ROUND_COUNT = 2
+"""One missed round delays a label no more than its smoothing does."""
 
 _DEADBAND = 2 << CENTER_BITS
 PROJECTION_SHIFT = 24
@@ -99,6 +103,10 @@ def select_previously_trusted_cells(state: State) -> Mask:
     return is_trusted_before
 
 
+def select_stale_cells(state: State) -> Mask:
+    return np.asarray(_get_missed_round_counts(state) >= STALE_ROUND_COUNT)
+
+
 def select_corrected_cells(state: State) -> Mask:
     is_corrected: Mask = state & _CORRECTED_FLAG != 0
     return is_corrected
@@ -109,7 +117,8 @@ def get_run_lengths(state: State) -> Integers:
 
 
 def get_evidence(state: State) -> Integers:
-    return np.asarray(np.maximum((state & _UNVERIFIED_MASK) >> _EVIDENCE_SHIFT, 1) - 1, np.int32)
+    fields = (state & _UNVERIFIED_MASK) * ~select_previously_trusted_cells(state)
+    return np.asarray(np.maximum(fields >> _EVIDENCE_SHIFT, 1) - 1, np.int32)
 
 
 def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
@@ -152,7 +161,8 @@ def update_state(
 ) -> State:
     """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband.
 
-    A cell with a quorum is provisional unless it `is_verified`.
+    A cell with a quorum is provisional unless it `is_verified`. One that has lost its quorum is
+    withheld, because its center no longer follows its votes.
     """
     codes = get_cell_codes(parent)
     offsets = centers - (codes << CENTER_BITS)
@@ -162,10 +172,15 @@ def update_state(
     codes = np.where(is_exact, round_centers(centers), codes.clip(0, MAX_CODE))
     has_quorum = tiers == Tier.TRUSTED.value
     is_trusted = has_quorum & is_verified
-    was_trusted = select_previously_trusted_cells(parent) | is_trusted
-    is_unverified = (has_quorum | _select_cells_that_had_quorum(parent)) & ~was_trusted
+    is_frozen = _select_cells_that_had_quorum(parent) & ~has_quorum
+    was_trusted = is_trusted | is_frozen & select_previously_trusted_cells(parent)
+    is_unverified = (has_quorum | is_frozen) & ~was_trusted
+    tiers = np.where(is_frozen, np.uint8(Tier.WITHHELD), tiers)
     flags = was_trusted * np.int32(_TRUSTED_BEFORE_FLAG) | tiers - (has_quorum & ~is_trusted)
     flags |= is_unverified * (evidence + 1 << _EVIDENCE_SHIFT)
+    if is_frozen.any():
+        missed_counts = np.minimum(_get_missed_round_counts(parent) + 1, STALE_ROUND_COUNT)
+        flags |= (is_frozen & was_trusted) * (missed_counts << _EVIDENCE_SHIFT)
     flags |= (run_lengths & 0xF) << _RUN_LENGTH_SHIFT | is_corrected * np.int32(_CORRECTED_FLAG)
     state: State = _pack_fields(codes, centers, flags) * (
         (tiers != Tier.WITHHELD.value) | (parent != 0)
@@ -217,6 +232,11 @@ def convert_16_bit_state(state: NDArray[np.integer]) -> State:
 def _select_cells_that_had_quorum(state: State) -> Mask:
     had_quorum: Mask = state & (_TRUSTED_BEFORE_FLAG | _UNVERIFIED_MASK) != 0
     return had_quorum
+
+
+def _get_missed_round_counts(state: State) -> Integers:
+    fields = (state & _UNVERIFIED_MASK) * select_previously_trusted_cells(state)
+    return np.asarray(fields >> _EVIDENCE_SHIFT).view(np.int32)
 
 
 def _pack_fields(codes: Integers, centers: Integers, flags: NDArray[np.integer]) -> State:

@@ -1,4 +1,4 @@
-"""The noisy test that a cell near its quorum must pass before it is first trusted.
+"""The noisy test that a cell near its quorum, or a stale one, must pass before it is trusted.
 
 If nearly half of a cell's votes are faulty, noise can lead the bisection to their side. A center's
 *support* is the number of votes that are at most a radius below it, or above it, whichever is less.
@@ -26,6 +26,9 @@ RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
 MAX_RADIUS = 49
 """In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
+RAW_MARGIN = 14
+"""In codes. The uncalibrated votes must also support a center, because a calibration can be wrong
+for an image. They scatter more, by the sites' biases."""
 FIRST_TEST_COUNTS = 4, 1
 """In a first release of a cell without a label, and in a restart. The first cell has a quorum, and
 so never restarts: three of its tests use passes that the ledger has reserved for a restart."""
@@ -59,6 +62,11 @@ def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
         radius = max(width + RETEST_MARGIN, RADIUS_WIDTHS * width - WIDE_RETEST_DEFICIT)
         max_radius = min(max(radius, MOVING_RETEST_RADIUS), MAX_RADIUS)
     return min(RADIUS_WIDTHS * width, max_radius)
+
+
+def get_raw_radius(radius: int) -> int:
+    """Return the radius of the uncalibrated votes, if that of the calibrated ones is `radius`."""
+    return min(radius + RAW_MARGIN, MAX_RADIUS)
 
 
 def get_unlimited_radius(finding: FindingParameters) -> int:

@@ -132,9 +132,10 @@ class Tile:
         finding, voters = self.statistics.findings[index], self.statistics.voters[index]
         count_support = partial(support.count_support, self.votes[:, index], self.tables[:, index])
         radius = support.get_support_radius(finding, is_retest)
-        surpluses = (
-            count_support(voters.counted, centers, radius) - self.inputs.fault_budgets[index]
-        )
+        raw_votes = self.votes[:, index], self.raw_tables[:, index], voters.counted
+        raw_counts = support.count_support(*raw_votes, centers, support.get_raw_radius(radius))
+        counts = np.minimum(count_support(voters.counted, centers, radius), raw_counts)
+        surpluses: Integers = counts - self.inputs.fault_budgets[index]
         if not len(voters.limited.rows):
             return surpluses
         unlimited_counts, limited_counts = (count_support(v, centers, MAX_CODE) for v in voters[1:])

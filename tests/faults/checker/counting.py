@@ -52,7 +52,8 @@ def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedT
     may_drop_votes = settings.enable_screening or settings.enable_collusion_filter
     quorum = compute_quorum(deployment)
     checked_round, was_trusted = 0, np.zeros(deployment.shape, bool)
-    had_quorum = was_trusted.copy()
+    had_quorum, missed_counts = was_trusted.copy(), np.zeros(deployment.shape, int)
+    is_verified = was_trusted.copy()
     for teacher in evidence.teachers:
         manifest, predictions = teacher.manifest, teacher.predictions
         checked_round = manifest.round
@@ -73,7 +74,9 @@ def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedT
             yield Violation("P5", "published_below_quorum", detail)
         # A cell restarts only with its first quorum. If it fails the test then, it needs a retest.
         lacks_margin = vote_counts < _compute_untested_vote_count(deployment)
-        is_tested = ~was_trusted & (had_quorum | lacks_margin)
+        # So does a cell that returns after two rounds without a quorum.
+        is_verified &= missed_counts < 2
+        is_tested = ~is_verified & (had_quorum | lacks_margin)
         is_missing = ~np.where(is_tested, is_published, is_trusted) & (vote_counts >= quorum)
         if expected := expected_teachers.get(manifest.version):
             is_missing &= was_trusted | np.logical_not(expected.is_capped)
@@ -82,7 +85,9 @@ def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedT
             detail = f"{is_missing.sum()} cells; {context}; skipped: {suspects}"
             yield Violation("P2", "withheld_at_quorum", detail)
         was_trusted |= is_trusted
+        is_verified |= is_trusted
         had_quorum |= vote_counts >= quorum
+        missed_counts = (missed_counts + 1) * (vote_counts < quorum)
     if checked_round < evidence.final_round:
         detail = f"teachers are checked up to round {checked_round} of {evidence.final_round}"
         yield Violation("P8", "incomplete_history", detail)
