@@ -70,6 +70,14 @@ def test_ambiguous_class_is_refused(read_labels, header, valid_row, row, message
         read_labels(header, [*[valid_row] * 5, row])
 
 
+@pytest.mark.parametrize("classes", [["0", "1", "2"], CLASSES])
+def test_row_with_many_class_names_is_not_the_header(tmp_path, classes):
+    (tmp_path / "a.png").touch()
+    (path := tmp_path / "labels.csv").write_text(f"path,label,x,y\na.png,{','.join(classes)}\n")
+    labels = read_label_table(path, classes, ColumnOptions(), has_classes=True).labels
+    np.testing.assert_array_equal(labels, IDENTITY[:1])
+
+
 def test_one_column_suffices_for_two_classes(read_labels):
     labels = read_labels("er+", ["1", "0", "", "1", "0", "0"], ["ER-", "ER+"])
     np.testing.assert_array_equal(labels[:3], [[0, 1], [1, 0], [np.nan] * 2])

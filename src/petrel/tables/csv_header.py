@@ -18,20 +18,25 @@ FRACTION = re.compile(r"-?\d*[.,]\d+(e[+-]?\d+)?")
 
 
 def find_header(content: bytes, schema: TableSchema, options: ColumnOptions) -> Record:
-    """Return the first line and delimiter that give the most known names, then the most names."""
+    """Return the first line and delimiter that give the most known names, then the most names.
+
+    A row's cells can be names of classes, so a line that also names the ID column comes first.
+    """
     if b"\0" in content[:64]:
         raise TableError(f"line 1: {ENCODING_REMEDY}")
     user_names = [*options.columns, *options.ignored_columns, options.id_column or ""]
     known_names = set(map(normalize_name, [*schema.id_names, *schema.value_names, *user_names]))
+    id_names = set(map(normalize_name, [*schema.id_names, options.id_column or ""])) - {""}
 
-    def score_header(record: Record) -> tuple[int, int, int]:
+    def score_header(record: Record) -> tuple[bool, int, int, int]:
         keys = [normalize_name(cell) for cell in record.cells[:MAX_COLUMN_COUNT]]
         known_count = sum(
             not known_names.isdisjoint([key, strip_probability_prefix(key)]) for key in keys if key
         )
         # The first cell tells nothing: a header may leave it empty, and a row starts with its ID.
         text_count = sum(not is_number(key) for key in keys[1:])
-        return known_count, text_count, -record.line_number
+        has_id_and_values = known_count > 1 and not id_names.isdisjoint(keys)
+        return has_id_and_values, known_count, text_count, -record.line_number
 
     candidates = [
         record
