@@ -1,5 +1,6 @@
 """The built-in learner in tasks with classes."""
 
+from contextlib import nullcontext
 from functools import partial
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ import onnx
 import pytest
 from scipy.special import logit
 
+from petrel.client.agent.learner import NoVoteError
 from petrel.client.images.directory import ProxyImages
 from petrel.client.proxy_set import ProxySet
 from petrel.learner.class_heads import compute_distributions, encode_head_labels
@@ -54,7 +56,9 @@ def test_site_votes_on_its_classes_and_learns_the_others(tmp_path, label_type, k
     labels = 0.94 * np.eye(3)[proxy_classes] + 0.02
     labels[:20] = np.nan
     learner.distill(SimpleNamespace(proxy_set=proxy_set, codes=encode_by_finding(labels).T))
-    exported, votes = predict_with_export("distilled"), learner.predict(proxy_set)
+    exported, votes = predict_with_export("distilled"), np.full((1, 3), np.nan)
+    with nullcontext() if known_count else pytest.raises(NoVoteError):
+        votes = learner.predict(proxy_set)
 
     np.testing.assert_allclose(exported.sum(axis=1), 1, atol=2e-3)
     assert (exported.argmax(axis=1) == proxy_classes).mean() > 0.9

@@ -93,9 +93,7 @@ def agent(
             else:
                 with suppress(PetrelError), client.transport.override_retry_seconds(0):
                     selector.select_proxy_set()  # The agent repeats it, and reports a failure.
-                learner, mode = create_builtin_learner(
-                    model_options, mode, client, images, directory
-                )
+                learner = create_builtin_learner(model_options, mode, client, images, directory)
         except LearnerError as error:
             if error.__cause__:
                 logger.error("The learner cannot start.", exc_info=error.__cause__)

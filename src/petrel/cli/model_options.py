@@ -117,7 +117,7 @@ def create_builtin_learner(
     client: Client,
     images: ProxyImages,
     directory: AgentDirectory,
-) -> tuple[Any, AgentMode]:
+) -> Any:
     """If the cluster answers, check the inputs against the findings before the long embedding.
 
     Only a new agent refuses an unmapped column: an update of the findings can leave one.
@@ -125,11 +125,9 @@ def create_builtin_learner(
     with require_learner_extra():
         from petrel.learner.classifier import FinishedClassifier
         from petrel.learner.head_learner import HeadLearner
-        from petrel.learner.labels import read_label_table
+        from petrel.learner.labels import LabelTable, read_label_table
         from petrel.learner.processor_check import check_preprocessing
-        from petrel.learner.recipe import has_enough_labels
         from petrel.learner.sources import find_model
-        from petrel.learner.validation import select_validation_rows
 
         source = find_model(str(options.model_name))
     state = directory.read_state()
@@ -140,22 +138,20 @@ def create_builtin_learner(
         )
         with suppress(TransportError, ProblemError):
             classifier.match_outputs(client.get_proxy_set())
-        return classifier, mode
+        return classifier
     if state.lineage.checkpoints:
         source = source.keep_trained_preprocessing(state.lineage.latest.model_description)
     else:
         check_preprocessing(source)
-    read_labels = functools.partial(
-        read_label_table, options.labels_path, options=options.column_options
-    )
+
+    def read_labels(findings: list[str], has_classes: bool) -> LabelTable:
+        table = read_label_table(options.labels_path, findings, options.column_options, has_classes)
+        if table.unmapped_column_problem and directory.read_state().site is None:
+            raise TableError(f"{options.labels_path}: {table.unmapped_column_problem}")
+        return table
+
     with suppress(TransportError, ProblemError):
         proxy_set = client.get_proxy_set()
-        table = read_labels(proxy_set.findings, has_classes=proxy_set.has_classes)
-        if table.unmapped_column_problem and state.site is None:
-            raise TableError(f"{options.labels_path}: {table.unmapped_column_problem}")
-        labels = table.labels[~select_validation_rows(table.patient_ids)]
-        if mode is AgentMode.TRAIN and not has_enough_labels(labels, options.min_class_count).any():
-            click.echo("No finding has enough labels, so the site only distills.", err=True)
-            mode = AgentMode.DOWNLOAD_ONLY
+        read_labels(proxy_set.findings, proxy_set.has_classes)
     arguments = images, read_labels, client.get_proxy_set, options.min_class_count
-    return HeadLearner(source, cache_directory, *arguments, directory.split_path), mode
+    return HeadLearner(source, cache_directory, *arguments, directory.split_path)

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from petrel.client.agent.learner import DetailedEvaluation
+from petrel.client.agent.learner import DetailedEvaluation, NoVoteError
 from petrel.client.images.directory import ProxyImages
 from petrel.client.images.files import ImageError, ImageFile
 from petrel.client.proxy_set import ProxySet
@@ -29,6 +29,8 @@ from petrel.learner.split import SplitRecord
 from petrel.learner.validation import VALIDATION_SHARE, compute_resampled_aurocs, has_both_classes
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
+
+NO_VOTE_WARNING = "No finding has enough training labels, so the site does not vote."
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +81,8 @@ class HeadLearner:
 
     def predict(self, proxy_set: ProxySet) -> Matrix:
         data = self._update_data(proxy_set.whole_set or proxy_set)
+        if not data.is_voted.any():
+            raise NoVoteError(NO_VOTE_WARNING)
         head = data.trainer.fit_upload_head(self._get_teacher_head(data))
         probabilities = data.proxy.compute_probabilities(head, proxy_set.whole_set_rows)
         probabilities[:, ~data.is_voted] = np.nan
@@ -177,6 +181,8 @@ class HeadLearner:
         digest = hashlib.sha256(msgspec.json.encode([proxy_set.findings, validation.patient_ids]))
         digest.update(validation.labels.tobytes() + outputs.image_keys[is_validation].tobytes())
         warnings = _list_warnings(table, proxy_set.findings, training, validation)
+        if table.paths and not is_voted.any():
+            warnings.append(NO_VOTE_WARNING)
         for warning in warnings:
             logger.warning("%s", warning)
         return TrainingData(

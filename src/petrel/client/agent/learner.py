@@ -67,6 +67,10 @@ class LearnerError(PetrelError):
     """The site's class cannot be used, or one of its methods failed."""
 
 
+class NoVoteError(PetrelError):
+    """The built-in learner abstains on every finding."""
+
+
 @contextmanager
 def translate_learner_errors(description: str, remedy: str = "") -> Iterator[None]:
     """Also translate SystemExit, which would end the agent with the learner's exit status."""

@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from petrel.client.agent.directory import AgentDirectory, Health
-from petrel.client.agent.learner import Learner, LearnerError
+from petrel.client.agent.learner import Learner, LearnerError, NoVoteError
 from petrel.client.agent.lineage import (
     DEFAULT_CHECKPOINT_COUNT,
     Lineage,
@@ -145,13 +145,21 @@ class Agent:
         self._verify_best()
         current = self._client.get_current_round()
         if self._mode is AgentMode.DOWNLOAD_ONLY:
-            used_versions = [*self.state.lineage.versions, self._last_version]
-            self._warnings = []
-            self._select_proxy_set()
-            self._write_health(Step.WAIT_FOR_TEACHER.value)
-            self._wait_for_teacher(select_download_round(latest, current, used_versions), latest)
-        else:
+            self._run_download_step(latest, current)
+            return
+        try:
             self._run_voting_step(latest, current)
+        except LearnerError as error:
+            if self._mode is not AgentMode.TRAIN or not isinstance(error.__cause__, NoVoteError):
+                raise
+            self._run_download_step(latest, current)
+
+    def _run_download_step(self, latest: Manifest | None, current: RoundInfo) -> None:
+        used_versions = [*self.state.lineage.versions, self._last_version]
+        self._warnings = []
+        self._select_proxy_set()
+        self._write_health(Step.WAIT_FOR_TEACHER.value)
+        self._wait_for_teacher(select_download_round(latest, current, used_versions), latest)
 
     def _run_voting_step(self, latest: Manifest | None, current: RoundInfo) -> None:
         number = self.state.round or current.round
