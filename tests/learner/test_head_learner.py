@@ -93,6 +93,17 @@ def test_withheld_finding_keeps_its_last_teacher(site):
     np.testing.assert_allclose(learner.predict(site.proxy_set), expected, atol=1e-3)
 
 
+def test_few_labels_do_not_replace_the_fit_of_a_complete_teacher(site):
+    learner = site.create_learner()
+    learner.distill(site.teacher)
+    expected = learner.predict(site.proxy_set)
+    labels = np.where(np.arange(200)[:, None] < 17, site.proxy_labels, np.nan)
+    learner.distill(create_teacher(site.proxy_set, labels))
+    assert np.abs(learner.predict(site.proxy_set) - expected).mean() < 0.02
+    learner.distill(site.teacher)
+    np.testing.assert_allclose(learner.predict(site.proxy_set), expected, atol=1e-3)
+
+
 def test_missing_image_is_an_abstention_until_it_arrives_and_a_private_one_always(site, tmp_path):
     path = tmp_path / "proxy" / site.image_ids[5]
     path.rename(tmp_path / "late.png")

@@ -27,6 +27,7 @@ from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teac
 from petrel.learner.sources import ModelSource
 from petrel.learner.split import SplitRecord
 from petrel.learner.validation import VALIDATION_SHARE, compute_resampled_aurocs, has_both_classes
+from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
 
@@ -89,11 +90,12 @@ class HeadLearner:
         return probabilities
 
     def distill(self, teacher: Teacher) -> None:
-        """A finding that `teacher` withholds keeps its fit of the last teacher that had it."""
+        """A finding that `teacher` mostly withholds stays near its earlier fit."""
         data = self._update_data(teacher.proxy_set)
         codes = encode_head_codes(teacher.codes, data.proxy.label_type)
-        head = fit_teacher_head(data.proxy.features, codes)
-        self._heads = _fit_heads(data, np.where(np.isnan(head), self._get_teacher_head(data), head))
+        counts = np.count_nonzero(teacher.codes == NAN_CODE, axis=0)
+        head = fit_teacher_head(data.proxy.features, codes, self._get_teacher_head(data), counts)
+        self._heads = _fit_heads(data, head)
 
     def evaluate(self) -> DetailedEvaluation:
         data = self._get_data()

@@ -1,7 +1,8 @@
 """The training recipe, as pure functions on arrays. journal/learner-recipe.md has its measurements.
 
 A head is an array [feature + 1, finding], whose last row is the intercept. Each round refits the
-heads from the teacher and the private labels, so no error accumulates over the rounds.
+heads from the teacher and the private labels, so no error accumulates over the rounds. Only where
+a teacher withholds most labels of a finding does the previous fit remain.
 """
 
 from collections.abc import Iterator
@@ -22,6 +23,8 @@ UPLOAD_WHITENING_FLOOR = 0.005
 """The upload's prior whitens further: together, the sites can fit components of low variance."""
 TEACHER_RIDGE = 1e-4
 MIN_TEACHER_LABEL_COUNT = 16
+FULL_FIT_LABEL_COUNT = 4 * COMPONENT_COUNT
+"""With fewer labels, the previous fit of the teacher stands in for withheld ones."""
 MIN_LABEL_COUNT = 5
 """A site abstains on a finding for which fewer training images have a label."""
 TEACHER_SHARE = 0.9
@@ -89,12 +92,19 @@ def iterate_blocks(row_count: int) -> Iterator[slice]:
     return (slice(start, start + BLOCK_ROW_COUNT) for start in range(0, row_count, BLOCK_ROW_COUNT))
 
 
-def fit_teacher_head(proxy_features: Matrix, codes: Codes) -> Matrix:
+def fit_teacher_head(
+    proxy_features: Matrix,
+    codes: Codes,
+    previous_head: Matrix | None = None,
+    withheld_counts: Matrix | None = None,
+) -> Matrix:
     """Regress the teacher's logits on the features; a row of zeros has no effect.
 
-    A finding with too few published labels gets a column of NaN.
+    A finding with too few published labels keeps its column of `previous_head`, by default NaN.
+    That column's logits also count for up to `withheld_counts` [finding] average images.
     """
     feature_count, finding_count = proxy_features.shape[1], codes.shape[1]
+    total_gram = np.zeros((feature_count, feature_count))
     grams = np.zeros((finding_count, feature_count, feature_count))
     moments = np.zeros((finding_count, feature_count))
     for rows in iterate_blocks(len(codes)):
@@ -102,15 +112,24 @@ def fit_teacher_head(proxy_features: Matrix, codes: Codes) -> Matrix:
         logits = codes[rows] / np.float32(CODES_PER_LOGIT) + MIN_LOGIT
         moments += (logits * is_published).T @ features
         complete_gram = features.T @ features
+        total_gram += complete_gram
         for gram, mask in zip(grams, is_published.T, strict=True):
             is_majority = mask.mean() > 0.5
             minority = features[mask != is_majority]
             gram += complete_gram - minority.T @ minority if is_majority else minority.T @ minority
-    head = np.full((feature_count, finding_count), np.nan)
+    head = (
+        np.full(moments.T.shape, np.nan) if previous_head is None else previous_head.astype(float)
+    )
     penalty = np.diag([TEACHER_RIDGE] * (feature_count - 1) + [0])
     for index, gram in enumerate(grams):
-        if (label_count := gram[-1, -1]) >= MIN_TEACHER_LABEL_COUNT:
-            head[:, index] = np.linalg.solve(gram + label_count * penalty, moments[index])
+        if (label_count := gram[-1, -1]) < MIN_TEACHER_LABEL_COUNT:
+            continue
+        if withheld_counts is not None and not np.isnan(head[-1, index]):
+            prior_count = np.clip(FULL_FIT_LABEL_COUNT - label_count, 0, withheld_counts[index])
+            prior_gram = total_gram * (prior_count / total_gram[-1, -1])
+            gram += prior_gram
+            moments[index] += prior_gram @ head[:, index]
+        head[:, index] = np.linalg.solve(gram + label_count * penalty, moments[index])
     return head
 
 
