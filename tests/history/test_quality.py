@@ -281,3 +281,13 @@ def test_lasting_change_of_a_rare_findings_spread_is_a_drift(scales):
 def test_excess_of_two_versions_is_no_drift_and_a_third_is():
     decays = [1, 1, 1, 0.75, 0.55, 0.55, 0.75, 0.55, 0.55, 0.55]
     assert {version for version, _, _ in list_alerts(map(create_flattened_teacher, decays))} == {10}
+
+
+def test_first_cycle_of_partial_rounds_lowers_no_limit():
+    """Four versions add a part each. The fifth moves the first part, as distillation does."""
+    part_indices = np.arange(len(LOGITS))[:, None] % 4
+    teachers = [np.where(part_indices <= i, encode_logits(LOGITS), NAN_CODE) for i in range(4)]
+    teachers.append(encode_logits(LOGITS + 0.45 * (part_indices == 0) * (OTHER_LOGITS + 3)))
+    *_, last = assess_versions(teachers)
+    assert all(0.045 < finding.change < 0.095 for finding in last.findings)
+    assert list_alerts(teachers) == []

@@ -1,5 +1,6 @@
 """The one signal by which a node's optional work yields to the work that sites wait for."""
 
+import time
 from datetime import UTC, datetime
 
 from petrel.etcd.store import MetadataStore
@@ -17,6 +18,7 @@ class NodeLoad:
     def __init__(self, peers: Peers, store: MetadataStore) -> None:
         self._peers = peers
         self._store = store
+        self._seen_version, self._seen_at = 0, 0.0
 
     @property
     def has_upload_backlog(self) -> bool:
@@ -53,6 +55,11 @@ class NodeLoad:
         manifest = latest.manifest
         site_count = snapshot.count_records(records.UPLOADS.select_round(manifest.round))
         cell_count = site_count * manifest.image_count * len(manifest.findings)
-        age_seconds = max(0, (datetime.now(UTC) - manifest.published_at).total_seconds())
+        if manifest.version != self._seen_version:
+            self._seen_version, self._seen_at = manifest.version, time.monotonic()
+        age_seconds = max(
+            (datetime.now(UTC) - manifest.published_at).total_seconds(),
+            time.monotonic() - self._seen_at,  # This node's clock may be behind the agreed one.
+        )
         node_count = max(1, len(self._peers.list_operational_nodes()))
         return max(0, cell_count / node_count / DOWNLOADED_CELLS_PER_SECOND - age_seconds)

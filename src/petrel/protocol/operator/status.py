@@ -98,6 +98,10 @@ class NodeReport(Struct, frozen=True):
     is_absent: bool = False
     witness_error: str | None = None
 
+    @property
+    def can_store_uploads(self) -> bool:
+        return self.state == "ready" and not self.is_disk_full
+
 
 class ClusterStatus(Struct, frozen=True):
     """`round` is the newest round; `next_round_opens_at` is set until its window begins.

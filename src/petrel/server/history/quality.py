@@ -250,7 +250,9 @@ def assess_version(
         max_change = get_max_change(noise_level)
         version_count = manifest.version - baseline.version - baseline.skipped_number_count
         max_drift = get_max_drift(noise_level, version_count)
-        if change and (finding not in noise_levels or baseline.version == manifest.version):
+        # The first cycle of partial rounds changes no published label, which measures nothing.
+        needs_level = finding not in noise_levels or baseline.version == manifest.version
+        if change and change.pattern and needs_level:
             noise_levels[finding] = min(change.pattern, MAX_NOISE_LEVEL)
         shape, shape_detail = compare_shapes(column, base[:, index], baseline.version)
         if shape:

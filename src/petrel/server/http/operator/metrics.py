@@ -137,7 +137,7 @@ class MetricsHandlers:
         yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)
         fault_tolerance = get_fault_tolerance(self.store.snapshot)
         yield _create_gauge("fault_tolerance", "Nodes that may fail.", fault_tolerance)
-        ready_nodes = (index for index, status in peers.statuses.items() if status.is_ready)
+        ready_nodes = (i for i in peers.list_writable_nodes() if peers.statuses[i].is_ready)
         regions = self.node_reporter.describe_regions(ready_nodes, fault_tolerance)
         node_counts = {region.name: float(len(region.nodes)) for region in regions}
         yield _create_labelled_gauge("region_nodes", "Voters in a region.", "region", node_counts)

@@ -98,7 +98,7 @@ class StatusHandlers:
             pending_node_steps=list_pending_steps(snapshot),
             nodes=nodes,
             regions=self.node_reporter.describe_regions(
-                (node.index for node in nodes if node.state == "ready"),
+                (node.index for node in nodes if node.can_store_uploads),
                 get_fault_tolerance(snapshot),
             ),
             round=await self._describe_round(snapshot, newest),

@@ -78,7 +78,7 @@ def _find_branches(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
 
 
 def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterator[ClusterProblem]:
-    margin = fault_tolerance - sum(node.state != "ready" for node in nodes)
+    margin = fault_tolerance - sum(not node.can_store_uploads for node in nodes)
     consequence = (
         f"The cluster tolerates the loss of {format_count(margin, 'more node')}."
         if margin > 0
