@@ -33,6 +33,7 @@ from tests.agent.test_agents import AgentSite, wait_for_uploads
 from tests.client.interceptor import Interceptor
 from tests.client.network import SiteShell, wait_for_process
 from tests.learner import inputs
+from tests.server.raw_http import RawConnection
 
 pytestmark = pytest.mark.slow
 
@@ -252,6 +253,24 @@ def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(tmp_pat
     scores[rows] = create_scores(whole_set.image_ids, 1)[rows]
     assert client.upload_predictions(scores).round == 2
     assert client.upload_predictions(first_scores).round == 1
+
+
+def test_complete_body_of_a_part_has_three_free_attempts(tmp_path):
+    """One further attempt of a whole body uses up the node's shared budget for a minute."""
+    shape, settings = (1_000_000, 128), {"round.image_fraction": 0.05}
+    with LocalCluster(tmp_path / "cluster", 1, *shape, settings) as cluster:
+        other_site, site = cluster.add_sites(["other", "site"])
+        set_id = cluster.operator.get_proxy_set().id
+
+        def create_uploads(credentials, proxy_set_id):
+            headers = {"Idempotency-Key": "key", "Petrel-Proxy-Set": proxy_set_id}
+            headers["Upload-Length"] = shape[0] * shape[1] // 20 * 2
+            with RawConnection(credentials, 0) as connection:
+                request = "POST /v1/rounds/1/uploads", headers
+                return [connection.send_request(*request)[0] for _ in range(3)]
+
+        assert create_uploads(other_site, set_id) == [201, 201, 429]
+        assert create_uploads(site, Part(0, 20).format_id(set_id)) == [201] * 3
 
 
 def test_parts_continue_through_operator_procedures_and_a_node_kill(tmp_path, cleanup):

@@ -1,7 +1,7 @@
 """A bound on the cells that a site's repeated attempts make the cluster encode and store.
 
-An attempt costs as much as its proxy set has cells, however small or wrong its body is. Every node
-counts the attempts of all gateways in its mirror, so a site gains nothing by changing nodes.
+An attempt costs as much as its proxy set or part has cells, however small or wrong its body is.
+Every node counts all gateways' attempts in its mirror, so a site gains nothing by changing nodes.
 
 An attempt that the cluster failed is exempt. Its gateway tells the other nodes, and a node that
 cannot reach the gateway assumes it.
@@ -101,16 +101,20 @@ class AttemptBudget:
             self._histories[attempt.site_name].exempt_ids.add(attempt.attempt_id)
         return Empty()
 
-    def check_attempt(self, site_name: str, body_length: int, attempt_id: str | None) -> None:
+    def check_attempt(
+        self, site_name: str, body_length: int, attempt_id: str | None, part_count: int = 1
+    ) -> None:
         """Raise RATE_LIMITED, or admit the attempt.
 
         Call it without `attempt_id` before the registration, to spare etcd, and with it
         afterwards, when the mirror also has the attempts that started at the same time.
+        The body has one of `part_count` parts of the round's images.
         """
         live_attempts = self._store.snapshot.get(self._select_attempts(), site_name) or []
         history = self._histories[site_name]
         history.attempt_ids.update(attempt.id for attempt in live_attempts)
-        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._count_approved_cells(site_name)
+        approved_count = self._count_approved_cells(site_name) // part_count
+        is_sparse = body_length * MAX_CELLS_PER_BYTE < approved_count
         age_seconds = time.monotonic() - history.started_at
         free_count = (FREE_ATTEMPT_COUNT + age_seconds // FREE_ATTEMPT_INTERVAL_SECONDS) // (
             FREE_ATTEMPT_COUNT if is_sparse else 1
@@ -127,7 +131,7 @@ class AttemptBudget:
                 "without a receipt, and the node's capacity for further ones is in use",
             )
         if attempt_id is not None:
-            self._shared_cells.charge(self._proxy_sets.get_current_cell_count())
+            self._shared_cells.charge(self._proxy_sets.get_current_cell_count() // part_count)
 
     def _count_approved_cells(self, site_name: str) -> int:
         """An empty roster counts as one finding, or any body would have the expected size."""

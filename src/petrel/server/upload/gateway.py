@@ -216,7 +216,9 @@ class Gateway:
                 f"has at most {max_body_size}",
             )
         self._budget.charge_start(request)
-        self._budget.check_attempt(request.site_name, min_length, None)
+        is_whole = parse_part_id(body.proxy_set_id or "")[1].is_whole
+        part_count = 1 if is_whole else get_newest_round(self._store.snapshot).part.count
+        self._budget.check_attempt(request.site_name, min_length, None, part_count)
         waiting_since = time.monotonic() - queue_seconds
         attempt_id = self._id_prefix + secrets.token_hex(12)
         attempt = LocalAttempt(request, body, writer, Registering(waiting_since), attempt_id)
@@ -226,7 +228,7 @@ class Gateway:
             if isinstance(state, Storing):
                 if upgrade_cause:
                     raise create_upgrade_error(upgrade_cause)
-                self._budget.check_attempt(request.site_name, min_length, attempt.id)
+                self._budget.check_attempt(request.site_name, min_length, attempt.id, part_count)
             elif body.is_resumable:
                 receipt = await self._saver.read_original_receipt(request, state, None)
                 await self.record_end(attempt.id, None)
