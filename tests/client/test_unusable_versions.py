@@ -2,7 +2,7 @@
 
 import pytest
 
-from petrel import Client, HistoryForkError
+from petrel import Client, HistoryForkError, RoundAbandonedError
 from tests.client.ordered_network import start_ordered_network
 
 pytestmark = pytest.mark.slow
@@ -81,3 +81,13 @@ def test_download_of_an_old_version_warns_of_a_loss_once(ordered, caplog):
     for call in [("get_teacher", 1), ("get_cached_teacher",), ("get_latest_teacher",)]:
         assert ordered.call_client(site, 0, *call)
         assert caplog.text.count("lost teacher version 2") == 1
+
+
+def test_wait_for_a_round_that_a_restore_has_lost_ends(ordered):
+    backup = ordered.create_backup()
+    ordered.network.publish_round()
+    with ordered.create_client(ordered.network.credentials[-1]) as client:
+        receipt = client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+        ordered.restore_backup(backup)
+        with pytest.raises(RoundAbandonedError, match="has lost it"):
+            client.wait_for_teacher(receipt.round, timeout=30)

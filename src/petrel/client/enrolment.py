@@ -13,6 +13,7 @@ from petrel.client.errors import (
     ProblemError,
     SiteDepartedError,
     StateError,
+    TaskClosedError,
     TransportError,
 )
 from petrel.client.network.transport import Transport
@@ -31,8 +32,17 @@ ENROLMENT_FILE = "enrolment.json"
 logger = logging.getLogger(__name__)
 
 
+def check_open_task(transport: Transport) -> SiteStatus:
+    """Raises TaskClosedError."""
+    status = transport.send_request("GET", "/v1/site").decode(SiteStatus)
+    if status.is_task_closed:
+        raise TaskClosedError(f"the task {transport.task} is closed, so it has no further rounds")
+    return status
+
+
 def check_not_departed(transport: Transport) -> None:
-    if transport.send_request("GET", "/v1/site").decode(SiteStatus).has_departed:
+    """Raises SiteDepartedError or TaskClosedError."""
+    if check_open_task(transport).has_departed:
         raise SiteDepartedError(
             "this site's last round has passed, so it cannot upload; ask the operator to run "
             "`petrel site schedule` for its return"

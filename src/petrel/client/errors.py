@@ -67,8 +67,12 @@ class SiteDepartedError(PetrelError):
     """The site's last round has passed, so the cluster refuses its uploads."""
 
 
+class TaskClosedError(PetrelError):
+    """The task accepts no upload, and will have no further teacher of a round."""
+
+
 class RoundAbandonedError(PetrelError):
-    """An operator abandoned the round, so it has no teacher version."""
+    """The round has no teacher version: it was abandoned or lost, or its task is closed."""
 
 
 class HistoryForkError(PetrelError):

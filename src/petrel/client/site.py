@@ -34,9 +34,10 @@ from petrel.client.uploads.receipts import look_up_receipt
 from petrel.client.uploads.source import PredictionSource
 from petrel.client.uploads.submission import Submitter
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
-from petrel.protocol.errors import VerificationError
+from petrel.protocol.errors import InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo, SiteInfo
 from petrel.protocol.proxy_set_description import ProxySetDescription
+from petrel.protocol.signatures import decode_document
 from petrel.protocol.site_report import SiteReport
 
 StrPath = str | os.PathLike[str]
@@ -77,6 +78,7 @@ class Client:
         self._selected_shapes: dict[str, tuple[int, int]] = {}
         """By ID, the sets that the cluster has selected for a call since `proxy_set_id` was set."""
         self.task = select_task(task)
+        self._ca_file = ca_file
         self.state = StateDirectory(state_directory, self.task)
         self.transport = Transport(
             credentials,
@@ -195,13 +197,25 @@ class Client:
         return fetch_report(self.transport, round_count)
 
     def verify_receipt(self, document: bytes) -> Receipt:
-        """Check the signature of a receipt in JSON, and return its signed fields.
+        """Check the signature of a receipt in JSON, of any task, and return its signed fields.
 
         Raises VerificationError.
         """
         # PowerShell saves a command's output with a byte order mark, or as UTF-16.
         with suppress(ValueError, RecursionError):
             document = json.dumps(json.loads(document)).encode()
+        if (task := decode_document(document, Receipt).task) != self.task:
+            try:
+                client = Client(
+                    self.transport.credentials,
+                    state_directory=self.state.shared_root.parent,
+                    ca_file=self._ca_file,
+                    task=task,
+                )
+            except InvalidInputError as error:
+                raise VerificationError(f"the receipt's task is invalid: {error}") from error
+            with client:
+                return client.verify_receipt(document)
         try:
             receipt = self._verifier.verify_document(document, Receipt, retry_seconds=0)
         except (ProblemError, TransportError) as error:

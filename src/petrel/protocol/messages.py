@@ -106,6 +106,7 @@ class SiteStatus(SiteInfo, frozen=True):
     receipt_signature: str | None = None
     may_have_problems: bool = True
     round_part: str | None = None
+    is_task_closed: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

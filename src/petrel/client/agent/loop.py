@@ -30,7 +30,7 @@ from petrel.client.agent.steps import (
     select_step,
 )
 from petrel.client.agent.teacher_records import build_origin, load_teacher_record
-from petrel.client.enrolment import check_not_departed
+from petrel.client.enrolment import check_not_departed, check_open_task
 from petrel.client.errors import (
     ArrayOrderError,
     HistoryForkError,
@@ -38,6 +38,7 @@ from petrel.client.errors import (
     RoundAbandonedError,
     SiteDepartedError,
     StateError,
+    TaskClosedError,
     TeacherTimeoutError,
 )
 from petrel.client.images.directory import ProxyImages
@@ -194,10 +195,15 @@ class Agent:
                 self._commit_state(round=None)
 
     def _wait_for_teacher(self, round_number: int, latest: Manifest | None) -> None:
-        with suppress(TeacherTimeoutError, RoundAbandonedError, _HistoryChangedError):
+        try:
             check = partial(_require_same_manifest, latest)
             teacher = self._client.wait_for_teacher(round_number, MAX_WAIT_SECONDS, on_poll=check)
-            self._use_teacher(teacher.confirm_order())
+        except (TeacherTimeoutError, _HistoryChangedError):
+            return
+        except RoundAbandonedError:
+            check_open_task(self._client.transport)
+            return
+        self._use_teacher(teacher.confirm_order())
 
     def _find_receipt(self, round_number: int, current: RoundInfo) -> Receipt | None:
         """Return None too if a restore has lost the receipts of that finished round."""
@@ -451,7 +457,8 @@ def _wait_for_window(current: RoundInfo) -> None:
 
 def _is_refusal(error: Exception) -> bool:
     """Whether only a change at the site can end the failure, as opposed to an outage."""
-    is_denied = isinstance(error, ProblemError) and error.status in (401, 403)
-    is_denied |= isinstance(error, SiteDepartedError)
+    causes = error, error.__cause__
+    is_denied = any(isinstance(e, ProblemError) and e.status in (401, 403) for e in causes)
+    is_denied |= isinstance(error, SiteDepartedError | TaskClosedError)
     is_local = isinstance(error, ArrayOrderError | LearnerError | OSError | StateError)
     return is_denied or is_local or isinstance(error.__cause__, StateError)

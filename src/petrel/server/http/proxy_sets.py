@@ -12,6 +12,7 @@ from aiohttp import web
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.access.enrolment import get_current_round_number, get_site_state
+from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.metadata.teachers.publication import get_latest_teacher
@@ -117,6 +118,7 @@ class ProxySetHandlers:
             receipt_signature=self._find_receipt_signature(caller.name),
             may_have_problems=may_have_problems,
             round_part=self.proxy_sets.get_round_part_id(),
+            is_task_closed=is_task_closed(self.store.snapshot),
         )
 
     def _find_receipt_signature(self, site_name: str) -> str | None:

@@ -13,8 +13,9 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.recovery.high_water_marks import is_in_lost_page
-from petrel.metadata.rounds.queries import get_limits
+from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.metadata.teachers.publication import (
     get_first_kept_version,
     get_latest_teacher,
@@ -61,6 +62,11 @@ file_route = partial(
     responses=describe_file_responses("The immutable file.", BINARY_MEDIA_TYPE),
     raw_headers=[RANGE_HEADER],
 )
+
+
+def _describe_abandonment(cause: str) -> dict[str, str]:
+    """Return the headers that end a wait for a round which will never have a teacher."""
+    return {ROUND_STATE_HEADER: "abandoned", ROUND_WAIT_HEADER: cause}
 
 
 class TeacherHandlers:
@@ -118,6 +124,10 @@ class TeacherHandlers:
             found = await self._archive.find_round(snapshot, round)
             round_ = found[0] if found else None
             response.headers.update(describe_round(snapshot, round, round_, self._get_time()))
+            if round_ is None and round < get_newest_round(snapshot).number:
+                response.headers.update(_describe_abandonment("a restore or a fork has lost it"))
+            elif round >= get_newest_round(snapshot).number and is_task_closed(snapshot):
+                response.headers.update(_describe_abandonment("the task is closed"))
         return response
 
     @route("GET", "/v1/teachers/{version}", ALL_ROLES, responses=MANIFEST_RESPONSES)
