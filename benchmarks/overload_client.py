@@ -14,7 +14,8 @@ import aiohttp
 import msgspec
 
 from petrel.client.errors import ProblemError, TransportError
-from petrel.client.network.endpoint import Endpoint, run_in_background
+from petrel.client.network.background import run_in_background
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.network.transport import UPLOAD_PROBE_FACTOR, Transport
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode, Problem

@@ -53,6 +53,22 @@ def fail_from_first_patch(interceptor, should_forward):
     interceptor.hook = drop_responses
 
 
+@pytest.mark.parametrize("status", [None, 403])
+def test_chunks_shrink_below_a_size_limit_without_413(
+    credentials, interceptor, monkeypatch, status
+):
+    def limit_size(exchange):
+        if len(exchange.body) <= 1000:
+            exchange.relay()
+        elif status:
+            exchange.reply(status, GATEWAY_PAGE)
+
+    monkeypatch.setattr(upload_transfer, "MIN_CHUNK_BYTES", 500)
+    interceptor.hook = limit_size
+    with Client(interceptor.route(credentials), retry_seconds=20) as client:
+        assert client.upload_predictions(PREDICTIONS).site == credentials.name
+
+
 def test_upload_is_saved_once_per_round(network, credentials):
     with Client(credentials) as client:
         assert client.get_receipt(network.get_round_number()) is None

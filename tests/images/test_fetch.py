@@ -246,6 +246,26 @@ def test_fetch_through_a_forward_proxy(published, path, tmp_path, monkeypatch, s
     assert request in log_path.read_text()
 
 
+def test_redirect_to_a_host_in_no_proxy_bypasses_the_proxy(published, path, monkeypatch):
+    class RedirectingProxy(SimpleHTTPRequestHandler):
+        def do_GET(self):
+            is_mirror = self.path.startswith("http://mirror.invalid/")
+            self.send_response(302 if is_mirror else 403)
+            self.send_header("Location", f"{published.root_url}/set/{self.path.split('/')[-1]}")
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), RedirectingProxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("HTTP_PROXY", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+        published.fetch_images(path, "--url", "http://mirror.invalid/set")
+        server.shutdown()
+    assert read_files(path) == read_files(published.source)
+
+
 def test_directory_that_was_copied_by_hand_is_verified_too(published, path):
     damage_three_images(shutil.copytree(published.source, path))
     images = ProxyImages(path)

@@ -1,7 +1,6 @@
 """The checks of `petrel check`. Each names the first layer that fails between a site and a node."""
 
 import json
-import socket
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,7 +13,9 @@ from petrel.client.errors import ProblemError
 from petrel.client.images.directory import ProxyImages
 from petrel.client.images.fetch import list_newest_image_ids
 from petrel.client.images.readiness import check_presence, describe_budget, find_image_directory
-from petrel.client.network.endpoint import Endpoint, run_in_background
+from petrel.client.network import connections
+from petrel.client.network.background import run_in_background
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.proxy_set import load_proxy_set
 from petrel.client.site import Client
 from petrel.protocol.errors import ErrorCode, PetrelError
@@ -92,14 +93,14 @@ def _build_endpoint_check(endpoint: Endpoint) -> Callable[[], list[CheckResult]]
 
     def resolve_host() -> str:
         try:
-            addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            addresses = connections.resolve_host(host, port)
         except (OSError, UnicodeError) as error:
             raise PetrelError(f"cannot resolve {host}: {error}") from error
-        return f"{host} is {addresses[0][4][0]}"
+        return f"{host} is {addresses[0]}"
 
     def connect_to_host() -> str:
         try:
-            socket.create_connection((host, port), TIMEOUT_SECONDS).close()
+            connections.connect_to_host(host, port, TIMEOUT_SECONDS).close()
         except OSError as error:
             raise PetrelError(f"cannot connect to {host}:{port}: {error}") from error
         return f"through {host}:{port}" if endpoint.proxy_url else "direct, without HTTPS_PROXY"
@@ -134,6 +135,8 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
 
     def write_state() -> str:
         with client.state.lock_directory(client.state.root):
+            client.state.write_record(path := client.state.root / "check.json", client.get_site())
+            path.unlink()
             return f"{client.state.root.parent} is writable"
 
     def verify_proxy_set() -> str:

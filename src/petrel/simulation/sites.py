@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.client.errors import NotSavedError
-from petrel.client.network.endpoint import run_in_background
+from petrel.client.network.background import run_in_background
 from petrel.client.operator import OperatorClient
 from petrel.client.site import Client
 from petrel.client.teachers.teacher import Teacher

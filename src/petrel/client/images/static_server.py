@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
+from urllib.parse import urljoin
 
 import urllib3
 
@@ -22,9 +23,8 @@ from petrel.client.network.proxies import create_proxy_context, get_proxy_url
 from petrel.protocol.proxy_images import MAX_URL_LENGTH, URL_PATTERN, SignedIndex
 
 TIMEOUT = urllib3.Timeout(connect=10, read=30)
-REDIRECTS_ONLY = urllib3.Retry(
-    total=None, connect=0, read=0, other=0, redirect=5, respect_retry_after_header=False
-)
+MAX_REDIRECT_COUNT = 5
+MAX_REDIRECT_BYTES = 2**16
 MIN_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 5.0
 
@@ -68,15 +68,17 @@ class StaticServer:
         self.retry_seconds = retry_seconds
         self._authorities = "".join(map(ssl.DER_cert_to_PEM_cert, tls_context.get_ca_certs(True)))
         self._url = parse_directory_url(url)
-        self._proxy_url = get_proxy_url(self._url)
-        context = create_proxy_context(tls_context)
-        self._pool = create_pool(self._proxy_url, context, connection_count)
+        self._context = create_proxy_context(tls_context)
+        self._connection_count = connection_count
+        self._pools: dict[urllib3.util.Url | None, urllib3.PoolManager] = {}
+        """By proxy. A redirect can lead to a host for which the environment selects another."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _rebuild_server, (self._url.url, self._authorities, self.retry_seconds)
 
     def close(self) -> None:
-        self._pool.clear()
+        for pool in self._pools.values():
+            pool.clear()
 
     def get_file_url(self, name: str) -> str:
         return self._url._replace(path=f"{(self._url.path or '').rstrip('/')}/{name}").url
@@ -90,25 +92,29 @@ class StaticServer:
         Raises TransportError, also while the caller reads the body.
         """
         url, headers = self.get_file_url(name), {"User-Agent": "petrel"}
-        route = f"{url} via proxy {self._proxy_url.netloc}" if self._proxy_url else url
         if byte_range:
             headers["Range"] = f"bytes={byte_range.start}-{byte_range.stop - 1}"
         else:  # Unlike a shard, the index changes under its name.
             headers["Cache-Control"] = "no-cache"
+        route = url
         try:
-            with self._pool.urlopen(
-                "GET",
-                url,
-                headers=headers,
-                timeout=TIMEOUT,
-                retries=REDIRECTS_ONLY,
-                preload_content=False,
-            ) as response:
-                if (status := response.status) not in (200, 206):
-                    is_permanent = status < 500 and status not in (408, 429)
-                    message = f"{route}: HTTP {status}"
-                    raise TransportError(message, is_permanent=is_permanent, status=status)
-                yield response
+            for _ in range(MAX_REDIRECT_COUNT + 1):
+                proxy_url = get_proxy_url(address := urllib3.util.parse_url(url))
+                # The query of a redirect's target may be a signature.
+                route = url if route == url else address._replace(auth=None, query=None).url
+                route += f" via proxy {proxy_url.netloc}" if proxy_url else ""
+                with self._send_request(url, proxy_url, headers) as response:
+                    if location := response.get_redirect_location():
+                        response.read(MAX_REDIRECT_BYTES)  # The connection is then reused.
+                        url = _join_urls(url, location)
+                        continue
+                    if (status := response.status) not in (200, 206):
+                        is_permanent = status < 500 and status not in (408, 429)
+                        message = f"{route}: HTTP {status}"
+                        raise TransportError(message, is_permanent=is_permanent, status=status)
+                    yield response
+                    return
+            raise TransportError(f"{route}: more than {MAX_REDIRECT_COUNT} redirects")
         except urllib3.exceptions.HTTPError as error:
             cause = find_root_cause(error)
             if isinstance(cause, ssl.SSLCertVerificationError):
@@ -116,6 +122,22 @@ class StaticServer:
                 raise TransportError(message, is_permanent=True) from error
             is_permanent = PERMANENT_TUNNEL_ERROR.search(str(cause)) is not None
             raise TransportError(f"{route}: {cause}", is_permanent=is_permanent) from error
+
+    def _send_request(
+        self, url: str, proxy_url: urllib3.util.Url | None, headers: dict[str, str]
+    ) -> urllib3.BaseHTTPResponse:
+        if proxy_url not in self._pools:
+            pool = create_pool(proxy_url, self._context, self._connection_count)
+            self._pools.setdefault(proxy_url, pool)
+        return self._pools[proxy_url].urlopen(
+            "GET",
+            url,
+            headers=headers,
+            timeout=TIMEOUT,
+            retries=False,
+            redirect=False,
+            preload_content=False,
+        )
 
     def download_index(self, signed: SignedIndex) -> bytes:
         """Raises TransportError, or ImageError unless the content is the signed one."""
@@ -134,6 +156,13 @@ class StaticServer:
                 "must publish the directory and run `petrel proxy-set set-images` for it"
             )
         return content
+
+
+def _join_urls(url: str, location: str) -> str:
+    try:
+        return urljoin(url, location)
+    except ValueError as error:
+        raise TransportError(f"a redirect's URL is invalid: {error}", is_permanent=True) from error
 
 
 def _rebuild_server(url: str, authorities: str, retry_seconds: float) -> StaticServer:

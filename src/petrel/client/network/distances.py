@@ -4,7 +4,6 @@ A measurement is one TCP handshake, which a node's kernel answers however busy t
 """
 
 import math
-import socket
 import time
 from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, wait
@@ -15,7 +14,9 @@ from pathlib import Path
 import msgspec
 
 from petrel.client.errors import ProblemError, StateError, TransportError
-from petrel.client.network.endpoint import Endpoint, run_in_background
+from petrel.client.network.background import run_in_background
+from petrel.client.network.connections import connect_to_host
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.state import StateDirectory
 from petrel.protocol.tcp_info import read_tcp_info
 
@@ -124,13 +125,7 @@ def _time_round_trip(endpoint: Endpoint) -> float:
         started_at = time.perf_counter()
         endpoint.probe_liveness(PROBE_TIMEOUT_SECONDS)
         return time.perf_counter() - started_at
-    port = endpoint.address.port or 443
-    for *_, address in socket.getaddrinfo(endpoint.host, port, type=socket.SOCK_STREAM):
-        started_at = time.perf_counter()
-        with (
-            suppress(OSError),
-            socket.create_connection((str(address[0]), port), PROBE_TIMEOUT_SECONDS) as connection,
-        ):
-            # The kernel's value excludes the time for which this thread waited for a core.
-            return read_tcp_info(connection).round_trip_seconds or time.perf_counter() - started_at
-    raise TransportError(f"{endpoint.url} accepts no connection")
+    port, started_at = endpoint.address.port or 443, time.perf_counter()
+    with connect_to_host(endpoint.host, port, PROBE_TIMEOUT_SECONDS) as connection:
+        # The kernel's value excludes the time for which this thread waited for a core.
+        return read_tcp_info(connection).round_trip_seconds or time.perf_counter() - started_at

@@ -4,10 +4,8 @@ import re
 import socket
 import ssl
 import sys
-import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import Future
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +19,7 @@ from petrel.client.network.certificate_errors import (
     VALIDITY_ERROR_CODES,
     describe_certificate_error,
 )
+from petrel.client.network.connections import POOL_CLASSES
 from petrel.client.network.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
@@ -80,20 +79,6 @@ def create_tls_context(ca_certificate: str, ca_file: Path | None) -> ssl.SSLCont
         except OSError as error:
             raise CredentialsError(f"cannot load the CA file {ca_file}: {error}") from error
     return context
-
-
-def run_in_background(function: Callable[[], T]) -> Future[T]:
-    """Run `function` in a daemon thread: unlike an executor's, it never delays process exit."""
-    future: Future[T] = Future()
-
-    def run() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:  # Future.result raises it in the caller's thread.
-            future.set_exception(error)
-
-    threading.Thread(target=run, daemon=True).start()
-    return future
 
 
 class Endpoint:
@@ -259,16 +244,18 @@ def create_pool(
     proxy_url: urllib3.util.Url | None, tls_context: ssl.SSLContext, connection_count: int = 4
 ) -> urllib3.PoolManager:
     if proxy_url is None:
-        return urllib3.PoolManager(
+        pool = urllib3.PoolManager(
             ssl_context=tls_context, maxsize=connection_count, socket_options=SOCKET_OPTIONS
         )
-    return urllib3.ProxyManager(
-        proxy_url._replace(auth=None).url,
-        proxy_headers=build_proxy_headers(proxy_url),
-        proxy_ssl_context=create_proxy_context(tls_context)
-        if proxy_url.scheme == "https"
-        else None,
-        ssl_context=tls_context,
-        maxsize=connection_count,
-        socket_options=SOCKET_OPTIONS,
-    )
+    else:
+        is_tls = proxy_url.scheme == "https"
+        pool = urllib3.ProxyManager(
+            proxy_url._replace(auth=None).url,
+            proxy_headers=build_proxy_headers(proxy_url),
+            proxy_ssl_context=create_proxy_context(tls_context) if is_tls else None,
+            ssl_context=tls_context,
+            maxsize=connection_count,
+            socket_options=SOCKET_OPTIONS,
+        )
+    pool.pool_classes_by_scheme = POOL_CLASSES
+    return pool

@@ -1,11 +1,12 @@
 """Retries and failover over the nodes of a cluster."""
 
 import math
+import operator
 import os
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, as_completed, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -16,13 +17,13 @@ import msgspec
 from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.background import run_in_background
 from petrel.client.network.distances import DistanceCache
 from petrel.client.network.endpoint import (
     Body,
     Endpoint,
     Response,
     create_tls_context,
-    run_in_background,
 )
 from petrel.client.network.endpoint_list import EndpointStore
 from petrel.client.network.outages import OutageReporter
@@ -40,6 +41,7 @@ T = TypeVar("T")
 CA_FILE_VARIABLE = "PETREL_CA_FILE"
 MIN_STALL_SECONDS = 2.0
 MAX_STALL_SECONDS = 30.0
+STALL_GROWTH_FACTOR = 1.5
 UPLOAD_PROBE_FACTOR = 3
 """Lengthens the probe timeout during an upload, where a burst makes every node slow to answer."""
 RESPONSE_TIMEOUT_SECONDS = 120.0
@@ -78,8 +80,8 @@ def order_endpoints(credentials: Credentials) -> list[str]:
 class Transport:
     """Sends requests to the first node that can answer. Every request must be idempotent.
 
-    A call tries every endpoint at least once, and keeps retrying for `retry_seconds`. It raises
-    ProblemError for a problem document and TransportError if no node answered.
+    A call tries or probes every endpoint at least once, and keeps retrying for `retry_seconds`. It
+    raises ProblemError for a problem document and TransportError if no node answered.
     """
 
     def __init__(
@@ -222,6 +224,7 @@ class Transport:
         progress = get_progress()
         errors: dict[Endpoint, ProblemError | TransportError] = {}
         reporter = OutageReporter()
+        initial_stall_seconds = self.stall_seconds
         while True:
             self.prefer_nearest_endpoints()
             now = time.monotonic()
@@ -233,6 +236,7 @@ class Transport:
                 or (max(now, endpoint.retry_at) < deadline and not _is_permanent(errors[endpoint]))
             ]
             if not candidates:
+                self.stall_seconds = initial_stall_seconds  # No longer timeout has helped.
                 raise _summarize_errors(list(errors.values()), self.stale_retired_urls)
             endpoint = min(candidates, key=lambda candidate: max(now, candidate.retry_at))
             if len(errors) == len(self.endpoints):
@@ -248,18 +252,43 @@ class Transport:
                     self.record_success(endpoint)
                     raise
                 errors[endpoint] = error
+                is_silent = time.monotonic() - started_at >= self.stall_seconds
                 if get_progress() > progress:
                     progress, deadline = get_progress(), time.monotonic() + retry_seconds
                     endpoint.failure_count, reporter = 0, OutageReporter()
-                elif time.monotonic() - started_at >= self.stall_seconds:
-                    self.stall_seconds = min(1.5 * self.stall_seconds, MAX_STALL_SECONDS)
+                    initial_stall_seconds = self.stall_seconds
+                elif is_silent:
+                    self._extend_stall_timeout(initial_stall_seconds, deadline)
                 self.record_failure(endpoint, error)
                 if sum(each.rank == 0 for each in errors) >= REGION_FAILURE_COUNT:
                     self._sort_endpoints(lambda other: (other.rank != 1, other.rank))
+                if is_silent and time.monotonic() + 2 * self.stall_seconds >= deadline:
+                    errors |= self._probe_endpoints([e for e in self.endpoints if e not in errors])
             else:
                 self.record_success(endpoint)
                 self.stall_seconds = max(0.9 * self.stall_seconds, MIN_STALL_SECONDS)
                 return result
+
+    def _extend_stall_timeout(self, initial_seconds: float, deadline: float) -> None:
+        """It grows by one step in any call, and further only within the time until `deadline`."""
+        max_seconds = max(STALL_GROWTH_FACTOR * initial_seconds, deadline - time.monotonic())
+        grown_seconds = STALL_GROWTH_FACTOR * self.stall_seconds
+        self.stall_seconds = min(grown_seconds, max_seconds, MAX_STALL_SECONDS)
+
+    def _probe_endpoints(self, endpoints: list[Endpoint]) -> dict[Endpoint, TransportError]:
+        """Probe all at once, and prefer the first that answers. Return the failures until then."""
+        timeout_seconds = 2 * self.stall_seconds  # An attempt has this time too, with its probe.
+        probes = {
+            run_in_background(partial(e.probe_liveness, timeout_seconds)): e for e in endpoints
+        }
+        errors = {}
+        for probe in as_completed(probes):
+            if not isinstance(error := probe.exception(), TransportError) or error.status:
+                (endpoint := probes[probe]).retry_at = 0
+                self._sort_endpoints(partial(operator.is_not, endpoint))
+                break
+            errors[probes[probe]] = error
+        return errors
 
     def prefer_nearest_endpoints(self) -> None:
         """Reorder the endpoints if their distances have changed, or a failover is due to end."""

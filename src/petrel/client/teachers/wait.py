@@ -20,8 +20,9 @@ from petrel.client.errors import (
     TeacherTimeoutError,
     TransportError,
 )
+from petrel.client.network.background import run_in_background
 from petrel.client.network.download import StartedDownload
-from petrel.client.network.endpoint import Endpoint, run_in_background
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.network.outages import FIRST_REPORT_SECONDS, OutageReporter
 from petrel.client.network.transport import Transport
 from petrel.protocol.errors import ErrorCode
@@ -91,7 +92,7 @@ class ManifestWaiter:
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
         self._reporter = OutageReporter()
-        self._is_abandoned = False
+        self._abandonment: str | None = None
         self._wait_reason: str | None = None
         self._logged_reason: str | None = None
 
@@ -129,8 +130,8 @@ class ManifestWaiter:
             wait(self._polls.values(), min(wait_seconds, FIRST_REPORT_SECONDS), FIRST_COMPLETED)
             if (served := self._collect_polls()) is not None:
                 return served
-            if self._is_abandoned:
-                raise RoundAbandonedError(f"round {self._min_round} was abandoned")
+            if self._abandonment:
+                raise RoundAbandonedError(self._abandonment)
             if time.monotonic() >= report_at and self._wait_reason != self._logged_reason:
                 self._logged_reason = self._wait_reason
                 logger.warning("Waiting for the teacher: %s", self._wait_reason)
@@ -261,7 +262,9 @@ class ManifestWaiter:
 
     def _record_round_state(self, headers: Mapping[str, str]) -> None:
         self._wait_reason = headers.get(ROUND_WAIT_HEADER, self._wait_reason)
-        self._is_abandoned |= headers.get(ROUND_STATE_HEADER) == "abandoned"
+        if headers.get(ROUND_STATE_HEADER) == "abandoned":
+            cause = f": {headers[ROUND_WAIT_HEADER]}" if ROUND_WAIT_HEADER in headers else ""
+            self._abandonment = f"round {self._min_round} was abandoned{cause}"
 
     def _request_manifest(
         self,

@@ -6,8 +6,9 @@ from concurrent.futures import wait
 from functools import partial
 
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.network.background import run_in_background
 from petrel.client.network.distances import measure_round_trip
-from petrel.client.network.endpoint import Endpoint, run_in_background
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.network.transport import MAX_STALL_SECONDS, SILENT_PROBE_COUNT
 from petrel.client.uploads.body import UploadBody
 from petrel.protocol.errors import ErrorCode

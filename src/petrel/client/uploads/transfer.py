@@ -85,6 +85,8 @@ class UploadTransfer:
         self._deferral_count = 0
         self._may_have_recovered_prefix = False
         self._max_chunk_size = MAX_CHUNK_BYTES
+        self._failed_chunk: tuple[str | None, range] | None = None
+        """The upload ID and the bytes of the last PATCH that got no answer from a node."""
 
     def update_record(self, **changes: object) -> None:
         record = msgspec.structs.replace(self.record, **changes)
@@ -113,6 +115,11 @@ class UploadTransfer:
             if response.status == 200:
                 return response.body
         progress = response.decode(UploadProgress)
+        if self._failed_chunk:
+            (upload_id, chunk), self._failed_chunk = self._failed_chunk, None
+            # The node answers, but got no byte. A proxy may limit or buffer the request's body.
+            if (upload_id, chunk.start) == (progress.upload_id, progress.offset):
+                self._reduce_chunk_size(chunk)
         while True:
             self.update_record(upload_id=progress.upload_id)
             self._offset = progress.offset
@@ -130,6 +137,9 @@ class UploadTransfer:
             wait_seconds = progress.wait_seconds - previous.wait_seconds
             is_fast = time.monotonic() - started_at - wait_seconds < FAST_CHUNK_SECONDS
             chunk_size = max(INITIAL_CHUNK_BYTES, 4 * chunk_size if is_fast else chunk_size)
+
+    def _reduce_chunk_size(self, chunk: range) -> None:
+        self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
 
     def _get_upload_path(self) -> str:
         return f"/v1/rounds/{self.record.round}/uploads/{self.record.upload_id}"
@@ -209,9 +219,10 @@ class UploadTransfer:
                 raise TransportError(f"{endpoint.url}: {error}") from error
             raise
         except TransportError as error:
+            is_refused = error.status is not None and error.is_permanent
             # A buffering proxy on a slow link shows no progress until it has the whole chunk.
-            if error.status == 413 or isinstance(error, ChunkStalledError):
-                self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
+            if is_refused or isinstance(error, ChunkStalledError):
+                self._reduce_chunk_size(chunk)
             if error.status == 413:
                 self.update_record(unresolved_round=unresolved_round)
                 if len(chunk) <= MIN_CHUNK_BYTES:
@@ -220,8 +231,10 @@ class UploadTransfer:
                         f"{MIN_CHUNK_BYTES // 1024} KiB, and refused {len(chunk)} bytes",
                         is_permanent=True,
                     ) from error
+            if is_refused and len(chunk) > MIN_CHUNK_BYTES:
                 endpoint.close_connections()
                 return None
+            self._failed_chunk = self.record.upload_id, chunk
             raise
         finally:
             sender.stop_sending()
