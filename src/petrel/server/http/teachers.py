@@ -124,7 +124,9 @@ class TeacherHandlers:
             found = await self._archive.find_round(snapshot, round)
             round_ = found[0] if found else None
             response.headers.update(describe_round(snapshot, round, round_, self._get_time()))
-            if round_ is None and round < get_newest_round(snapshot).number:
+            is_skipped = round_ is None and round < get_newest_round(snapshot).number
+            # Until a fork is acknowledged, its operator can bring the missing rounds back.
+            if is_skipped and snapshot.get(records.FORK) is None:
                 response.headers.update(_describe_abandonment("a restore or a fork has lost it"))
             elif round >= get_newest_round(snapshot).number and is_task_closed(snapshot):
                 response.headers.update(_describe_abandonment("the task is closed"))
