@@ -11,9 +11,9 @@ from petrel.etcd.supervisor.replacement_rules import (
     Step,
     plan_replacement_step,
 )
+from petrel.etcd.supervisor.start_rules import get_quorum_size
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
-NODE_COUNT = 5
 REPLACED_COUNT = 2
 MAX_LEARNER_COUNT = 2
 MAX_DELAYED_COUNT = 1
@@ -64,14 +64,14 @@ def set_node(state, index, node):
     return state._replace(nodes=replace_item(state.nodes, index, node))
 
 
-def advance_node(state, index, plan_step):
+def advance_node(state, index, plan_step, node_count):
     """Do a node's next read or request. It always takes the other node for dead."""
     node = state.nodes[index]
     if node.read_record is None:
         return set_node(state, index, Node(node.member_id, state.record, is_record_current=True))
     if node.step is None:
         members = sorted(state.members, key=lambda member: member.member_id)
-        step = plan_step(NODE_COUNT, index, node.member_id, node.read_record, members, False)
+        step = plan_step(node_count, index, node.member_id, node.read_record, members, False)
         if step.action is Action.ABORT:
             return set_node(state, index, Node())
         return set_node(state, index, node._replace(step=step))
@@ -85,18 +85,18 @@ def advance_node(state, index, plan_step):
     )
 
 
-def check_invariants(state):
+def check_invariants(state, node_count):
     voter_ids = {member.member_id for member in state.members if not member.is_learner}
-    if not NODE_COUNT - 1 <= len(voter_ids) <= NODE_COUNT:
+    if get_quorum_size(len(voter_ids)) != get_quorum_size(node_count):
         raise InvariantError(f"there are {len(voter_ids)} voters")
     if any(node.is_finished and node.member_id not in voter_ids for node in state.nodes):
         raise InvariantError("a finished member was removed")
 
 
-def explore(plan_step):
+def explore(plan_step, node_count=5):
     def list_successors(state):
-        check_invariants(state)
-        if state.next_member_id > NODE_COUNT + MAX_LEARNER_COUNT:
+        check_invariants(state, node_count)
+        if state.next_member_id > node_count + MAX_LEARNER_COUNT:
             return
         for request in state.delayed_requests:
             remainder = state._replace(delayed_requests=state.delayed_requests - {request})
@@ -104,7 +104,10 @@ def explore(plan_step):
         for index, node in enumerate(state.nodes):
             yield ("lose_disk", index), set_node(state, index, Node())
             if not node.is_finished:
-                yield ("advance", index, node.step), advance_node(state, index, plan_step)
+                yield (
+                    ("advance", index, node.step),
+                    advance_node(state, index, plan_step, node_count),
+                )
             may_apply = node.step and (node.step.record is None or node.is_record_current)
             if may_apply and state.delayed_count < MAX_DELAYED_COUNT:
                 successor = set_node(state, index, Node(node.member_id))._replace(
@@ -113,20 +116,21 @@ def explore(plan_step):
                 )
                 yield ("time_out", index), successor
 
-    members = frozenset(Member(index, index, is_learner=False) for index in range(NODE_COUNT))
-    state = State(members, ReplacementRecord(), (Node(),) * REPLACED_COUNT, NODE_COUNT)
+    members = frozenset(Member(index, index, is_learner=False) for index in range(node_count))
+    state = State(members, ReplacementRecord(), (Node(),) * REPLACED_COUNT, node_count)
     return explore_states([state], list_successors)
 
 
-def test_voter_count_stays_in_range_and_either_node_can_finish_alone():
-    states = explore(plan_replacement_step)
+@pytest.mark.parametrize("node_count", [5, 6])
+def test_voter_count_stays_in_range_and_either_node_can_finish_alone(node_count):
+    states = explore(plan_replacement_step, node_count)
     assert any(member.node_index is None for state in states for member in state.members)
     for members, record, next_id in {(s.members, s.record, s.next_member_id) for s in states}:
         for index in range(REPLACED_COUNT):
             state = State(members, record, (Node(),) * REPLACED_COUNT, next_id)
             for _ in range(40):
                 if not state.nodes[index].is_finished:
-                    state = advance_node(state, index, plan_replacement_step)
+                    state = advance_node(state, index, plan_replacement_step, node_count)
             assert state.nodes[index].is_finished, (members, record)
 
 
@@ -151,7 +155,7 @@ def plan_without_pending_removal(node_count, node_index, member_id, record, *arg
 
 
 def plan_promotion_without_vacancy(node_count, *arguments):
-    return plan_replacement_step(node_count + 1, *arguments)
+    return plan_replacement_step(node_count + 2, *arguments)
 
 
 def plan_finish_without_write(node_count, node_index, member_id, record, members, is_owner_active):

@@ -36,6 +36,9 @@ from tests.metadata.member_list import create_member_list
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
 BLANK, COMPLETE = -1, 99
+RECEIVER = -2
+"""A recovery has started the member blank, because some log lacked the last change. It votes, but
+if it leads, it neither serves nor keeps its log: see `StopReason.SELF_ELECTED`."""
 BRANCH = 100
 """A branch that continues epoch e is the log BRANCH + e."""
 
@@ -205,7 +208,7 @@ class ChangeModel:
             yield ("commit", quorum), (stage_index, is_synced, committed)
             for index in stage.voters.difference(quorum) if node_list.pending_node is None else ():
                 log, _, _, is_faulty = committed[index]
-                is_replaced = log in (None, BLANK) or log >= BRANCH
+                is_replaced = log in (None, BLANK, RECEIVER) or log >= BRANCH
                 is_replaced = is_replaced or not self.may_restart(log, node_list)
                 node = Node(stage.epoch if is_replaced else log, True, node_list.version, is_faulty)
                 restarted = replace_item(committed, index, node)
@@ -230,7 +233,7 @@ class ChangeModel:
                 )
                 # Only the starters have the new cluster ID. A blank one replays the first voters.
                 started = tuple(
-                    node._replace(log=max(node.log, 0), is_running=True)
+                    node._replace(log=0 if node.log == BLANK else node.log, is_running=True)
                     if i in starters
                     else node._replace(is_running=False)
                     for i, node in enumerate(reported)
@@ -255,7 +258,7 @@ class ChangeModel:
         return any(
             can_be_elected(index, voters, nodes)
             for index, node in enumerate(nodes)
-            if node.is_running
+            if node.is_running and node.log != RECEIVER
             for voters in voter_sets[node.log % BRANCH]
         )
 
@@ -303,7 +306,7 @@ def is_branched(node):
 
 def describe_log(log):
     """Return what a node with this log reports: its end, and its history."""
-    if log in (None, BLANK):
+    if log in (None, BLANK, RECEIVER):
         return log and BLANK_LOG, {}
     if log < BRANCH:
         return LogState(1, log, 1), {}
@@ -317,10 +320,19 @@ def list_plans(plan, select, node_list, logs):
     states, histories = ({i: describe_log(logs[i])[part] for i in voters} for part in (0, 1))
     if (states := select(states, histories, node_list)) is None:
         return []
-    logs = tuple(BLANK if states.get(i) == BLANK_LOG else log for i, log in enumerate(logs))
+    blank_nodes = {index for index, state in states.items() if state == BLANK_LOG}
+    logs = [BLANK if i in blank_nodes and log >= BRANCH else log for i, log in enumerate(logs)]
+    # A short log ranks equal to a moved branch, so a plan may select either.
+    receivers = blank_nodes if any(logs[index] != BLANK for index in blank_nodes) else ()
     orders = permutations(states.items())
     plans = {plan(voters, dict(order), set(), node_list.pending_node) for order in orders}
-    return [(each.node_indices, logs) for each in plans - {None}]
+    return [
+        (
+            starters,
+            [RECEIVER if i in receivers and i in starters else log for i, log in enumerate(logs)],
+        )
+        for starters, _ in plans - {None}
+    ]
 
 
 ACTIVE, JOINING, DRAINED = ("active",), ("joining",), ("drained",)

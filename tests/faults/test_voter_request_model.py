@@ -8,6 +8,7 @@ from typing import NamedTuple
 import pytest
 
 from petrel.etcd.supervisor.replacement_rules import Action, Step, plan_replacement_step
+from petrel.etcd.supervisor.start_rules import get_quorum_size
 from petrel.etcd.supervisor.voter_rules import plan_join_step, plan_voter_step
 from tests.metadata.member_list import MemberList, create_member_list
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
@@ -91,7 +92,12 @@ def advance_actor(state, position, plan, is_synced=True):
 
 def check_invariants(state):
     node_list, voters = state.etcd.node_list, state.etcd.voters
-    if not len(node_list.voters) - 1 <= len(voters) <= len(node_list.voters):
+    node_count = len(node_list.voters)
+    if node_list.pending_node is None:
+        is_valid = get_quorum_size(len(voters)) == get_quorum_size(node_count)
+    else:
+        is_valid = len(voters) in (node_count - 1, node_count)
+    if not is_valid:
         raise InvariantError(f"{node_list.states} has {len(voters)} voters")
     if any(v.node_index not in (None, *node_list.voters) for v in voters):
         raise InvariantError(f"{node_list.states} lacks one of {voters}")

@@ -31,8 +31,9 @@ def test_failing_node_is_left_out_unless_its_log_is_needed(last_indices, expecte
     assert plan_recovery(set(logs), logs, set(), None, {0: 1}).node_indices == expected_nodes
 
 
-def test_short_log_of_a_founder_does_not_outrank_the_other_of_two_voters():
-    node_list = NodeList(4, (), ("active", "active"), log_index=590, recovery_ids=())
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_short_log_of_a_founder_does_not_outrank_a_current_log(node_count):
+    node_list = NodeList(4, (), ("active",) * node_count, log_index=590, recovery_ids=())
     logs = {0: LogState(3, 130, 3), 1: LogState(2, 606, 3)}
     assert select_current_logs(logs, {0: {}, 1: {}}, node_list) == logs | {0: BLANK_LOG}
 

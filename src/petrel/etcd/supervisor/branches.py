@@ -41,7 +41,7 @@ def select_current_logs(
     """Return the logs that a recovery may rank, or None if none has the last change of the voters.
 
     A branch holds no commit of the cluster that a log with that change lacks. Nor does a log that
-    ends before the change. Two voters must both start, and that one would elect itself.
+    ends before the change. Its member could be elected by the voters of an earlier list.
     """
     current_logs = dict(logs)
     for index, log in logs.items():
@@ -49,7 +49,7 @@ def select_current_logs(
             current_logs[index] = BLANK_LOG
         elif log and has_unknown_origin(log, histories[index], node_list):
             current_logs[index] = None
-        elif log and len(node_list.voters) == 2 and log.last_index < node_list.log_index:
+        elif log and log.last_index < node_list.log_index:
             current_logs[index] = BLANK_LOG
     last_index = max((log.last_index for log in current_logs.values() if log), default=0)
     return current_logs if last_index >= node_list.log_index else None

@@ -258,6 +258,8 @@ class LocalMember:
                 return False
             self.failed_start_count += 1
             self.uncommitted_start_count += 1
+            if is_blank and request.member_id is None:
+                return False
             await self._store_history(request.history)
             if tail is not None:
                 tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))

@@ -95,7 +95,8 @@ class StartMember(msgspec.Struct):
     """Start from the reported `log` at `term`; without a log, as a founding member.
 
     The entries of `log` up to `commit_index` are known to be committed. `cluster_id` is None
-    in a first start. `member_id` is needed only with BLANK_LOG.
+    in a first start. `member_id` is needed only with BLANK_LOG. If that node has no voter, its
+    start fails, so that the next recovery prefers another node.
     """
 
     recovery_id: str

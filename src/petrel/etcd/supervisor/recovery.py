@@ -67,7 +67,7 @@ class RecoveryCoordinator:
             voter_ids = await self._read_voter_ids(ranking[0])
             for index, start in blank_requests.items():
                 start.member_id = voter_ids.get(node_list.addresses[index].etcd_peer_url)
-            await self._start_members({i: r for i, r in blank_requests.items() if r.member_id})
+            await self._start_members(blank_requests)
 
     async def _start_members(self, requests: dict[int, StartMember]) -> None:
         send = self._peers.send_request

@@ -12,6 +12,7 @@ from petrel.etcd.supervisor.start_rules import (
     LogState,
     RecoveryPlan,
     list_unreachable_nodes,
+    needs_pending_log,
     plan_recovery,
     rank_logs,
 )
@@ -62,13 +63,12 @@ def decide_recovery(
         for index, report in reports.items()
     ]
     witness_reports = (reports[i].dead_nodes for i in ranking if i not in returning_nodes)
-    omitted_nodes = (
-        lost_nodes
-        | find_absent_nodes(records, node_list.version)
-        | find_dead_nodes(len(voters), witness_reports)
-    )
+    dead_nodes = find_dead_nodes(len(voters), witness_reports)
+    omitted_nodes = lost_nodes | find_absent_nodes(records, node_list.version) | dead_nodes
     if unreachable_nodes := list_unreachable_nodes(voters, reports.keys(), omitted_nodes):
         return MemberStatus(MemberState.WAITING_FOR_NEWEST_DATA, str(unreachable_nodes))
+    if not dead_nodes and pending_node not in lost_nodes and needs_pending_log(node_list, logs):
+        return MemberStatus(MemberState.WAITING_FOR_PENDING_NODE, str(pending_node))
     is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
     failure_counts = {index: report.failed_start_count for index, report in reports.items()}
     plan = (

@@ -14,7 +14,7 @@ from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.member_requests import read_cluster, send_step
 from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.replacement_rules import Action
-from petrel.etcd.supervisor.voter_rules import plan_join_step
+from petrel.etcd.supervisor.voter_rules import needs_reported_log, plan_join_step
 
 POLL_INTERVAL_SECONDS = 0.1
 # A learner may have to receive the whole database.
@@ -79,7 +79,6 @@ class Replacement:
         step = plan_join_step(reading.view, node_index, self._member_id)
         if step.action is Action.ABORT:
             return False
-        is_first_promotion = step.node_list is not None and step.action is Action.WRITE_RECORD
         if step.action is Action.ADD_LEARNER:
             cluster_id, self._member_id = await admin.add_learner(node_index)
             if cluster_id != self._cluster_id:  # The node has no admission to a later timeline.
@@ -88,18 +87,16 @@ class Replacement:
             self._process = await self._member.start_learner(
                 self._generation, cluster_id, self._member_id
             )
-        elif step.action is Action.WAIT or (is_first_promotion and not await self._mark_log(admin)):
+        elif step.action is Action.WAIT or (
+            needs_reported_log(step) and not await self._mark_log(admin)
+        ):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         else:
             self._is_finished = await send_step(admin, self._peers, reading, step)
         return not self._is_finished
 
     async def _mark_log(self, admin: EtcdAdmin) -> bool:
-        """Return whether the learner has caught up. A recovery can then start it.
-
-        A recovery needs that from the moment at which a new node is pending: its vote may be one
-        of a larger quorum.
-        """
+        """Return whether the learner has caught up. A recovery can then start it."""
         assert self._process is not None and self._member_id is not None
         commit_index = await admin.get_commit_index()
         try:

@@ -1,9 +1,12 @@
 """Pure rules for replacing a member, one request at a time.
 
-Invariant: there are N - 1 or N voters, so every commit is on at least f + 1 nodes. etcd cannot
-make a membership change conditional, and a request may arrive arbitrarily late. So a removal is
-first authorized by a compare-and-swap on one record, only at N voters or for a learner, and only
-after the previously authorized member is gone. etcd itself admits one learner at a time.
+Invariant: etcd's quorum is that of N voters, which is also the number of members that a recovery
+starts. So an odd N has N - 1 or N voters, and an even N has N or N + 1.
+
+etcd cannot make a membership change conditional, and a request may arrive arbitrarily late. So a
+removal is first authorized by a compare-and-swap on one record, only at the higher voter count or
+for a learner, and only after the previously authorized member is gone. etcd itself admits one
+learner at a time.
 """
 
 from enum import Enum, auto
@@ -50,11 +53,16 @@ class Step(NamedTuple):
     node_list: NodeList | None = None
 
 
+def get_max_voter_count(node_count: int) -> int:
+    """Return the highest voter count that has the quorum size of `node_count` voters."""
+    return node_count // 2 * 2 + 1
+
+
 def authorize_removal(owner_index: int, member: Member) -> Step:
     return Step(Action.WRITE_RECORD, record=ReplacementRecord(owner_index, member.member_id))
 
 
-def plan_voter_removal(owner_index: int, node_index: int, voters: list[Member]) -> Step:
+def plan_voter_removal(owner_index: int, node_index: int | None, voters: list[Member]) -> Step:
     """Remove the node's voter, or else a detached one. Only an outdated read shows neither."""
     for index in (node_index, None):
         for voter in voters:
@@ -102,16 +110,17 @@ def plan_replacement_step(
         return Step(Action.ABORT)
     if step := plan_ownership_step(node_index, new_member_id, record, members, is_owner_active):
         return step
+    voters = [member for member in members if not member.is_learner]
     if new_member_id is not None and not members_by_id[new_member_id].is_learner:
+        if len(voters) > node_count:
+            return plan_voter_removal(node_index, None, voters)
         # The write also defeats any pending authorization to remove this member as a learner.
         return Step(Action.FINISH, record=ReplacementRecord())
-    voters = [member for member in members if not member.is_learner]
     old_voter = next((voter for voter in voters if voter.node_index == node_index), None)
-    if len(voters) >= node_count:
+    if len(voters) >= get_max_voter_count(node_count):
         return plan_voter_removal(node_index, node_index, voters)
     if old_voter is not None:
-        # Another node failed between its removal and its promotion. The old voter has to stay in
-        # the count, and gives up only its address.
+        # A removal would shrink the quorum, so the old voter gives up only its address.
         return Step(Action.DETACH, old_voter.member_id)
     if new_member_id is None:
         return Step(Action.ADD_LEARNER)

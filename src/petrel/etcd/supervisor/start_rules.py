@@ -125,6 +125,19 @@ def demote_failing_nodes(
     return kept_nodes + [index for index in ranking if index not in kept_nodes]
 
 
+def needs_pending_log(node_list: NodeList, logs: Mapping[int, LogState | None]) -> bool:
+    """Return whether a recovery must wait for the pending node's log, or for its declaration.
+
+    Without that log, a quorum of the other nodes starts. On an even N, etcd's quorum may be one
+    smaller, and can then omit any one member. So the two highest logs must have every commit.
+    """
+    pending_node = node_list.pending_node
+    if pending_node is None or len(node_list.voters) % 2 or logs.get(pending_node):
+        return False
+    highest_ends = sorted(log[:2] for log in logs.values() if log)[-2:]
+    return len(set(highest_ends)) > 1
+
+
 def plan_recovery(
     voters: Set[int],
     logs: Mapping[int, LogState | None],
@@ -140,8 +153,8 @@ def plan_recovery(
     quorum is needed for an election, so the leader's log is at least as high as that one.
 
     `pending_node` is one of `voters`, but may be none in etcd. A bare quorum of the others starts,
-    and it adds the one vote by which its quorum may be larger. If it has no log, it is one of the
-    f faulty disks, so the two highest logs are complete and any node may add that vote.
+    and it adds the one vote by which its quorum may be larger. If it has no log, any node may add
+    that vote, unless `needs_pending_log`.
 
     So any node can replace one with `failure_counts`, unless that has the only highest log. The two
     highest are needed if etcd may have one voter less and a smaller quorum.

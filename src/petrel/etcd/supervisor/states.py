@@ -19,6 +19,10 @@ class MemberState(Enum):
     WAITING_FOR_ELECTION = "The other etcd members are electing a leader"
     WAITING_FOR_BARRIER = "The etcd member waits for a write by the others: {}"
     WAITING_FOR_CHANGE = "The etcd member waits until node {} has joined or left"
+    WAITING_FOR_PENDING_NODE = (
+        "There is no quorum, and node {} is joining or leaving, but reports no etcd data: start it "
+        "with its data or, if that is gone, stop it and run `petrel node declare-lost` for it"
+    )
     WAITING_FOR_CHANGED_LOG = (
         "No node has data from after the last change of the nodes {}; see 'Disks from before a "
         "change of the nodes' in docs/recovery.md"

@@ -76,6 +76,16 @@ def plan_join_step(view: ClusterView, node_index: int, new_member_id: int | None
     return step
 
 
+def needs_reported_log(step: Step) -> bool:
+    """Return whether the learner's log must count in recoveries before it sends `step`.
+
+    A commit can depend on it from its promotion on. A recovery needs a new node's log as soon as
+    that is pending, because its vote may be one of a larger quorum.
+    """
+    is_becoming_pending = step.action is Action.WRITE_RECORD and step.node_list is not None
+    return is_becoming_pending or step.action is Action.PROMOTE
+
+
 def plan_voter_step(view: ClusterView, node_index: int) -> Step:
     """Return a serving node's next request to remove a drained node, or to end a pending change."""
     node_list = view.node_list
@@ -90,6 +100,8 @@ def plan_voter_step(view: ClusterView, node_index: int) -> Step:
         node_index, None, view.record, view.members, view.is_owner_active
     ):
         return step
+    if len(view.voters) > len(node_list.voters):  # A replacement ended after its promotion.
+        return plan_voter_removal(node_index, None, view.voters)
     if node_list.states[target] == "drained":
         return _change_state(view, target, "demoting")
     if node_list.states[target] == "promoting":
