@@ -23,7 +23,9 @@
 **Cost.**
 
 - On an even N, a rejoin counts as a failed node while it lasts. Four nodes then tolerate no further failure.
-- A recovery can select a learner that was marked but not promoted, which costs one more recovery. If only that learner has the highest log, every recovery selects it, until the operator stops it and declares it lost. That needs an outage between the mark and the promotion, and an entry that no voter has.
+- A recovery can select a learner that was marked but not promoted, which costs one more recovery. If that learner's log is one that the plan must keep (the highest, or on an even N one of the two highest, with no equal to replace it), every recovery selects it, until the operator stops it and declares it lost. That needs an outage between the mark and the promotion, which are one request apart. It has not been reproduced.
 - A cluster that is upgraded in the middle of a rejoin keeps the smaller quorum until that rejoin ends.
+
+**The reproductions.** Both needed receipts from two running nodes of four, which etcd now refuses, so they ended in their set-up. Copies that take one receipt first, and then check every receipt that they got, pass with the same faults. The earlier release lost receipts on three real members through the second cause.
 
 **Tests.** `tests/metadata/test_rejoin_model.py` runs the real rules on three to six nodes, with rejoins and changes of the nodes. All its 11 scenarios failed with the earlier rules, and it has each cause as a seeded defect. The first two tests of `tests/metadata/test_interrupted_rejoins.py` use real members. The two models of the requests now require a constant quorum size.

@@ -1,15 +1,16 @@
 """The real recovery and absence rules, against an abstract Raft with undetectably old disks.
 
 Any quorum of members with one cluster ID can elect its highest log and commit. If that log lacks
-the latest commit, the commit is lost. Silent nodes may keep their members running. Every node
-with a current disk is a witness, which allows more recoveries than the product does.
+the latest commit, the commit is lost. Silent nodes may keep their members running. The nodes
+with a current disk may all be witnesses, which allows more recoveries than the product does. They
+then report every silent node as dead, or none of them, which the recovery then only skips.
 
 A recovery collects its reports in one step: `test_start_rules_model.py` checks the gate that orders
 recoveries. Its confirmations and starts can each fail on any nodes.
 """
 
 from functools import cache
-from itertools import chain, combinations
+from itertools import chain, combinations, product
 from typing import NamedTuple
 
 from petrel.etcd.supervisor.absence_rules import AbsenceRecord, Admission, is_admitted
@@ -23,7 +24,8 @@ from tests.metadata.state_search import InvariantError, replace_item
 
 
 class Node(NamedTuple):
-    """A history is a tuple of (timeline number, silent nodes), and stands for the cluster ID."""
+    """A history is a tuple of (timeline number, left-out nodes, recovery ID), and stands for the
+    cluster ID. A recovery's ID is the list of its reporters."""
 
     log_timeline: int | None = 0
     """That of the last entry, or None on an empty disk."""
@@ -57,7 +59,7 @@ def get_number(history):
 
 @cache
 def expand_history(history):
-    return {number: Timeline("", 0, 0, silent_nodes) for number, silent_nodes in history}
+    return {number: Timeline(name, 0, 0, lost_nodes) for number, lost_nodes, name in history}
 
 
 def list_subsets(items, min_size=0):
@@ -200,17 +202,26 @@ class AbsenceModel:
     def decide(self, disks):
         """Return each (admissions, history, starters) that some counts of failed starts give."""
         outcomes = set()
-        for failing_nodes in combinations(dict(disks), len(disks) - self.quorum_size):
-            reports = {i: self.create_report(node, i in failing_nodes) for i, node in disks}
-            decision = decide_recovery("", self.node_list, reports, set())
+        failures = {(), *combinations(dict(disks), len(disks) - self.quorum_size)}
+        # Without one witness, a failed start leads to a bare quorum. No node has the index -1.
+        for failing_nodes, dead_nodes, restarted_node in product(
+            failures, (set(), {-1}, set(self.indices)), (None, disks[0][0])
+        ):
+            reports = {
+                i: self.create_report(
+                    node, i in failing_nodes, set() if i == restarted_node else dead_nodes
+                )
+                for i, node in disks
+            }
+            decision = decide_recovery(str(list(reports)), self.node_list, reports, set())
             if isinstance(decision, RecoveryDecision):
                 start = next(iter(decision.starts.values()))
-                history = tuple((n, timeline.lost_nodes) for n, timeline in start.history.items())
+                history = tuple((n, t.lost_nodes, t.recovery_id) for n, t in start.history.items())
                 admissions = tuple(decision.confirmation.admissions)
                 outcomes.add((admissions, history, tuple(decision.starts)))
         return sorted(outcomes)
 
-    def create_report(self, node, failed_start_count):
+    def create_report(self, node, failed_start_count, dead_nodes):
         log = None
         if node.log_timeline is not None:
             last_term, term = map(get_first_term, (node.log_timeline, get_number(node.history)))
@@ -225,5 +236,5 @@ class AbsenceModel:
             reference_position=None,
             failed_start_count=failed_start_count,
             absences=node.absences,
-            dead_nodes=set() if node.is_faulty else set(self.indices),
+            dead_nodes=set() if node.is_faulty else dead_nodes,
         )

@@ -21,7 +21,7 @@ def explore_model(model, absent_nodes=()):
     """With `absent_nodes`, start from a cluster that serves in timeline 1 without them."""
     state = model.initial_state
     if absent_nodes:
-        history = ((1, absent_nodes),)
+        history = ((1, absent_nodes, ""),)
         absences = AbsenceRecord().record_commit(expand_history(history), 1, ())
         absent_node, node = Node(0, False, is_serving=False), Node(1, True, history, absences)
         nodes = tuple(absent_node if i in absent_nodes else node for i in model.indices)
@@ -102,6 +102,11 @@ class RecoveryAdmitsNoNode(AbsenceModel):
         return state
 
 
+class OldDiskStartsWithWitnesses(AbsenceModel):
+    def create_report(self, node, failed_start_count, dead_nodes):
+        return super().create_report(node._replace(is_faulty=False), failed_start_count, dead_nodes)
+
+
 class OldDiskReadsNoAdmissions(AbsenceModel):
     def record_commit(self, state, node):
         return super().record_commit(state._replace(admissions=()), node)
@@ -115,6 +120,7 @@ class OldDiskReadsNoAdmissions(AbsenceModel):
         AbsentMemberStillVotes,
         AdmissionOnFewerNodes,
         OldDiskReadsNoAdmissions,
+        OldDiskStartsWithWitnesses,
     ],
 )
 def test_search_catches_seeded_defect(model_class):

@@ -14,8 +14,8 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import create_directory
+from petrel.files.reserved_writes import replace_reserved_file, reserve_space
 from petrel.protocol.operator.nodes import NodeState
 from petrel.rpc.addresses import NodeAddress
 
@@ -120,6 +120,11 @@ class NodeRegistry:
         if self._is_newer(node_list):
             await asyncio.shield(self._store_list(node_list))
 
+    async def reserve_space(self) -> None:
+        """Let `adopt_list` succeed on a full disk. Every recovery needs the node's current list."""
+        async with self._lock:
+            await asyncio.to_thread(reserve_space, self._path)
+
     async def wait_for_change(self, previous: NodeList) -> None:
         while self.node_list is previous:
             await self._has_changed.wait()
@@ -155,5 +160,5 @@ def _read_node_list(path: Path) -> NodeList | None:
 def _write_node_list(path: Path, node_list: NodeList) -> None:
     content = msgspec.json.encode(node_list)
     create_directory(path.parent)
-    with replace_atomically(path) as file:
-        file.write(msgspec.json.encode(StoredNodeList(msgspec.Raw(content), zlib.crc32(content))))
+    stored = StoredNodeList(msgspec.Raw(content), zlib.crc32(content))
+    replace_reserved_file(path, msgspec.json.encode(stored))

@@ -8,7 +8,8 @@ Invariant: an absent node starts a member only after f + 1 nodes that are not ab
 *admission*. One of those has a current disk, and reports the admission in every later recovery.
 
 The first recovery without a silent node needs a quorum of *witnesses*: nodes whose process has
-run since their member last committed, and whose disk is therefore not old.
+run since their member last committed, and whose disk is therefore not old. Such a recovery also
+skips any other silent node, which does not become absent.
 """
 
 from collections import Counter

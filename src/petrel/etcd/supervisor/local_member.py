@@ -60,6 +60,7 @@ class LocalMember:
         # The recoveries that named it since its last commit. It may run, but reach no other member.
         self.uncommitted_start_count = 0
         self.recovery_count = 0
+        self.is_coordinating = False
         self.lost_nodes: set[int] = set()
         self.refusal: MemberStatus | None = None
         self._declaration_generation: int | None = None
@@ -216,6 +217,8 @@ class LocalMember:
             if tail is None or tail.state.last_index < self.observed_commit_index:
                 self.is_witness = False
             missing_log = branches.BLANK_LOG if self.directory.may_start_blank() else None
+            # On a full disk, etcd can commit before it exits, which resets both counts.
+            is_full = tail is not None and not self.directory.has_space_to_start()
             return RecoveryReport(
                 tail.state if tail else missing_log,
                 self.directory.can_bootstrap(),
@@ -224,7 +227,7 @@ class LocalMember:
                 tail.cluster_id if tail else 0,
                 self.has_outdated_log(),
                 self.generation_counter.reference_position,
-                self.failed_start_count + self.uncommitted_start_count,
+                self.failed_start_count + self.uncommitted_start_count + is_full,
                 self.absences,
                 dead_nodes if self.is_witness else set(),
             )

@@ -8,6 +8,7 @@ etcd/voter.json    present only if member/ belongs to a voter, or to a new node 
 etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
 etcd/absences.json the nodes that a recovery need not wait for, once one has left a node out
+etcd/*.spare-N     the space for the next write of those three files, also on a full disk
 etcd/timeout.json  a copy of the setting `recovery.timeout_seconds`, once that has been set
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/branch        present only if member/ holds a branch, which the node's next start moves away
@@ -35,6 +36,7 @@ from petrel.etcd.supervisor.timelines import History
 from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import sync_directory
 from petrel.files.locks import try_lock
+from petrel.files.reserved_writes import replace_reserved_file, reserve_space
 from petrel.protocol.errors import PetrelError
 
 BRANCH_FILE = "branch"
@@ -93,6 +95,11 @@ class MemberDirectory:
                 await asyncio.sleep(0.05)
             yield lock_file.fileno()
 
+    def reserve_space(self) -> None:
+        """Let a full disk store what its node must confirm in a recovery."""
+        for path in (self._history_path, self._absences_path):
+            reserve_space(path)
+
     def read_marker(self) -> VoterMarker | None:
         if not self._marker_path.exists():
             return None
@@ -109,7 +116,7 @@ class MemberDirectory:
     def write_history(self, history: History) -> None:
         content = msgspec.json.encode(history)
         stored = StoredHistory(msgspec.Raw(content), zlib.crc32(content))
-        self._write_file(self._history_path, msgspec.json.encode(stored))
+        self._write_file(self._history_path, msgspec.json.encode(stored), is_reserved=True)
 
     def read_absences(self) -> AbsenceRecord:
         """Return an empty record if the file is missing or damaged, as on an old disk."""
@@ -121,7 +128,7 @@ class MemberDirectory:
     def write_absences(self, record: AbsenceRecord) -> None:
         content = msgspec.json.encode(record)
         stored = StoredAbsences(msgspec.Raw(content), zlib.crc32(content))
-        self._write_file(self._absences_path, msgspec.json.encode(stored))
+        self._write_file(self._absences_path, msgspec.json.encode(stored), is_reserved=True)
 
     def read_recovery_timeout(self) -> float | None:
         return _read_json(self._timeout_path, float)
@@ -157,6 +164,9 @@ class MemberDirectory:
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.path).free
+
+    def has_space_to_start(self) -> bool:
+        return self.get_free_bytes() >= MIN_FREE_BYTES
 
     def read_log_tail(self) -> wal.LogTail | None:
         """Return None unless the directory holds a voter's log. Raises CorruptLogError."""
@@ -198,10 +208,13 @@ class MemberDirectory:
         if (self.path / "member").exists():
             shutil.rmtree(self.path / "member")
 
-    def _write_file(self, path: Path, content: bytes) -> None:
+    def _write_file(self, path: Path, content: bytes, is_reserved: bool = False) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with replace_atomically(path) as file:
-            file.write(content)
+        if is_reserved:
+            replace_reserved_file(path, content)
+        else:
+            with replace_atomically(path) as file:
+                file.write(content)
         # etcd syncs its files, but not the entries of the directories above them.
         for directory in (self.path / "member", self.path.parent):
             if directory.exists():

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from enum import Enum, auto
 
+from petrel.etcd.supervisor.outage_rules import Recover
+
 
 class Probe(Enum):
     """A request that ends with one Event. `member_probes.py` implements each."""
@@ -73,8 +75,8 @@ class Fault:
 
     reason: StopReason
     detail: str = ""
-    live_nodes: tuple[int, ...] = ()
-    """With EXCLUSION, the nodes whose recovery this node then coordinates."""
+    recovery: Recover | None = None
+    """With EXCLUSION, the recovery that this node then coordinates."""
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ from petrel.etcd.supervisor.member_events import (
     StopReason,
 )
 from petrel.etcd.supervisor.messages import GET_HISTORY, GET_STATUS, SupervisorPeers
-from petrel.etcd.supervisor.outage_rules import is_exclusion_due
+from petrel.etcd.supervisor.outage_rules import plan_exclusion
 from petrel.etcd.supervisor.resource_errors import is_resource_error
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.start_rules import get_quorum_size
@@ -63,6 +63,7 @@ class MemberProbes:
         self._checked_node_list: NodeList | None = None
         self._previous_commit_index = 0
         self._recorded_node_list = peers.registry.node_list
+        self._exclusion_check_count = 0
 
     async def run_probe(self, probe: Probe) -> ProbeResult | None:
         requests: dict[Probe, Callable[[], Awaitable[ProbeResult | None]]] = {
@@ -184,15 +185,23 @@ class MemberProbes:
 
     async def _check_dead_nodes(self) -> Fault | None:
         peers = self._peers
+        earlier_check_count, self._exclusion_check_count = self._exclusion_check_count, 0
         await peers.probe_suspected_nodes()
+        if find_absent_nodes([self._member.absences]):
+            await self._record_absences()  # Only f + 1 nodes are sure to be told of an admission.
         if peers.find_dead_nodes() <= find_absent_nodes([self._member.absences]):
             return None
         node_list = peers.registry.node_list
         statuses = await peers.collect_replies(node_list.voters, GET_STATUS, Empty())
-        if not is_exclusion_due(peers.node_index, node_list, statuses):
+        if (plan := plan_exclusion(peers.node_index, node_list, statuses)) is None:
             return None
-        dead_nodes = sorted(node_list.voters - statuses.keys())
-        return Fault(StopReason.EXCLUSION, f"nodes {dead_nodes}", tuple(statuses))
+        recovery, check_count = plan
+        if earlier_check_count < check_count:
+            self._exclusion_check_count = earlier_check_count + 1
+            return None
+        assert recovery.exclusion is not None
+        dead_nodes = sorted(recovery.exclusion.dead_nodes)
+        return Fault(StopReason.EXCLUSION, f"nodes {dead_nodes}", recovery)
 
     async def _compare_with_peers(self) -> Confirmation | Fault | None:
         match_count = get_fault_tolerance(self._peers.node_count)

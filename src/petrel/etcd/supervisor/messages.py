@@ -53,13 +53,27 @@ class SupervisorStatus(msgspec.Struct):
     can_restart: bool
     """Whether the disk has the space that a start of the member needs."""
     recovery_timeout_seconds: float | None
+    node_list_version: int
+    is_coordinating: bool
+    """Whether the node is sending the requests of a recovery."""
+
+
+class Exclusion(msgspec.Struct, frozen=True):
+    """Restarts the members that serve in `timeline` without `dead_nodes`."""
+
+    timeline: tuple[int, str]
+    node_list_version: int
+    dead_nodes: frozenset[int]
 
 
 class JoinRecovery(msgspec.Struct):
-    """Stops the member. One that has a leader declines, unless `is_exclusion`."""
+    """Stops the member. One that has a leader declines, unless there is an `exclusion`.
+
+    A node with another timeline or node list than that of the `exclusion` declines too.
+    """
 
     recovery_id: str
-    is_exclusion: bool
+    exclusion: Exclusion | None
 
 
 class RecoveryReport(msgspec.Struct):
@@ -71,7 +85,10 @@ class RecoveryReport(msgspec.Struct):
     is_outdated: bool
     reference_position: tuple[int, int] | None
     failed_start_count: int
-    """Each start without a commit counts once, and twice if the member did not keep running."""
+    """Each start without a commit counts once, and twice if the member did not keep running.
+
+    A full disk counts once more.
+    """
     absences: AbsenceRecord
     dead_nodes: set[int]
     """Empty unless the node is a witness, as `absence_rules.py` defines it."""

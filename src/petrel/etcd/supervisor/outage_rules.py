@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 
 from petrel.etcd.supervisor.absence_rules import find_absent_nodes, find_dead_nodes
 from petrel.etcd.supervisor.declarations import select_current_nodes
-from petrel.etcd.supervisor.messages import SupervisorStatus
+from petrel.etcd.supervisor.messages import Exclusion, SupervisorStatus
 from petrel.etcd.supervisor.rollback_rules import has_quorum_without
 from petrel.etcd.supervisor.start_rules import get_quorum_size, list_unreachable_nodes
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
@@ -21,6 +21,8 @@ RETRY_DELAY_SECONDS = 2.0
 MAX_BACKOFF_FACTOR = 8
 NODE_LIST_DELAY_SECONDS = 1.0
 """Lets nodes that an old disk does not know reach it with their node list, before it recovers."""
+EXCLUSION_CHECKS_PER_RANK = 3
+"""Two witnesses can find an exclusion due one check apart, and either may then wait for another."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,7 @@ class OutageEvent:
 class Recover:
     node_indices: list[int]
     lost_nodes: set[int]
+    exclusion: Exclusion | None = None
 
 
 def advance_outage(
@@ -79,28 +82,45 @@ def describe_recovery(statuses: dict[int, SupervisorStatus]) -> MemberStatus:
     return next(refusals, MemberStatus(MemberState.COMPARING_LOGS))
 
 
-def is_exclusion_due(
+def plan_exclusion(
     node_index: int, node_list: NodeList, statuses: dict[int, SupervisorStatus]
-) -> bool:
-    """Return whether `node_index` should restart the serving cluster without its dead nodes."""
-    silent_nodes = node_list.voters - statuses.keys()
-    if silent_nodes <= find_absent_nodes([status.absences for status in statuses.values()]):
-        return False
-    if node_list.pending_node is not None or any(s.is_replacing for s in statuses.values()):
-        return False
-    witnesses = [
-        index
+) -> tuple[Recover, int] | None:
+    """Return the recovery that restarts the serving cluster without its dead nodes, if one is due.
+
+    The second value is the number of further checks for which `node_index` first waits. The witness
+    with the lowest index goes first, but it may reach fewer nodes than this one.
+    """
+    if node_index not in statuses or node_list.pending_node is not None:
+        return None
+    timeline = statuses[node_index].timeline
+    participants = {
+        index: status
         for index, status in statuses.items()
-        if status.is_serving and status.can_restart and silent_nodes <= status.dead_nodes
-    ]
-    return len(witnesses) >= get_quorum_size(len(node_list.voters)) and node_index == min(witnesses)
+        if (status.timeline, status.node_list_version) == (timeline, node_list.version)
+    }
+    witnesses = [i for i, s in participants.items() if s.is_serving and s.can_restart]
+    if node_index not in witnesses or any(s.is_coordinating for s in statuses.values()):
+        return None
+    absent_nodes = find_absent_nodes([status.absences for status in statuses.values()])
+    silent_nodes = node_list.voters - statuses.keys() - absent_nodes
+    witness_reports = (statuses[index].dead_nodes for index in witnesses)
+    dead_nodes = silent_nodes & find_dead_nodes(len(node_list.voters), witness_reports)
+    if not dead_nodes:
+        return None
+    # A lower witness that does not serve may have stopped its member to begin the exclusion.
+    rank = sum(i < node_index and s.can_restart for i, s in participants.items() if s.dead_nodes)
+    # Nodes that failed together count as dead up to one check apart, and need only one exclusion.
+    check_count = EXCLUSION_CHECKS_PER_RANK * rank + (dead_nodes != silent_nodes)
+    exclusion = Exclusion(timeline, node_list.version, dead_nodes)
+    return Recover(list(participants), set(), exclusion), check_count
 
 
 def _has_timed_out(state: OutageState, event: OutageEvent) -> bool:
-    """Every node must agree, because an old disk may have a timeout that has been unset."""
+    """Every current disk must agree, because an undetected copy may have an unset timeout."""
     if state.quorum_since is None:
         return False
-    timeouts = (status.recovery_timeout_seconds for status in event.statuses.values())
+    current_nodes = select_current_nodes(event.statuses)
+    timeouts = (event.statuses[index].recovery_timeout_seconds for index in current_nodes)
     return all(each is not None and event.time >= state.quorum_since + each for each in timeouts)
 
 
@@ -111,8 +131,14 @@ def _find_delay(event: OutageEvent, waited_seconds: float) -> MemberStatus | Non
     grace_seconds = COPY_GRACE_PERIOD_SECONDS if is_copying else GRACE_PERIOD_SECONDS
     is_grace_over = waited_seconds > grace_seconds * backoff_factor
     running_count = sum(status.is_running and status.has_log for status in statuses.values())
+    if _find_dead_nodes(event.node_list, statuses):
+        # A recovery would skip the silent nodes, but those that are only slow may be running.
+        omissible_nodes = _find_omissible_nodes(event.node_list, statuses)
+        running_count += len(event.node_list.voters - statuses.keys() - omissible_nodes)
     if not is_grace_over and running_count >= get_quorum_size(len(event.node_list.voters)):
         return MemberStatus(MemberState.WAITING_FOR_ELECTION)
+    if any(status.is_coordinating for status in statuses.values()):
+        return describe_recovery(statuses)
     # The stopped node with the lowest index goes first. It may reach fewer nodes than this one.
     coordinators = [i for i, s in statuses.items() if not s.is_running and not s.is_diverged]
     rank = sum(index < event.node_index for index in coordinators)
@@ -124,8 +150,12 @@ def _find_delay(event: OutageEvent, waited_seconds: float) -> MemberStatus | Non
 
 def _find_omissible_nodes(node_list: NodeList, statuses: dict[int, SupervisorStatus]) -> set[int]:
     absent_nodes = find_absent_nodes([s.absences for s in statuses.values()], node_list.version)
+    return absent_nodes | _find_dead_nodes(node_list, statuses)
+
+
+def _find_dead_nodes(node_list: NodeList, statuses: dict[int, SupervisorStatus]) -> set[int]:
     witness_reports = (status.dead_nodes for status in statuses.values())
-    return absent_nodes | find_dead_nodes(len(node_list.voters), witness_reports)
+    return find_dead_nodes(len(node_list.voters), witness_reports)
 
 
 def collect_lost_nodes(statuses: dict[int, SupervisorStatus]) -> set[int]:
@@ -138,6 +168,8 @@ def get_blocking_reason(
     """Return why a recovery would fail, so that no member is stopped for it."""
     voters = node_list.voters
     omitted_nodes = lost_nodes | _find_omissible_nodes(node_list, statuses)
+    if _find_dead_nodes(node_list, statuses):  # A quorum of witnesses needs no other node.
+        omitted_nodes |= voters
     unreachable_nodes = list_unreachable_nodes(voters, statuses.keys(), omitted_nodes)
     if all(status.can_bootstrap for status in statuses.values()):
         if missing_nodes := list_unreachable_nodes(voters, statuses.keys(), set()):

@@ -14,6 +14,7 @@ from petrel.etcd.supervisor.start_rules import (
     list_unreachable_nodes,
     needs_pending_log,
     plan_recovery,
+    plan_witness_recovery,
     rank_logs,
 )
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
@@ -62,20 +63,21 @@ def decide_recovery(
         report.absences if index in ranking else report.absences.withdraw_exclusions()
         for index, report in reports.items()
     ]
-    witness_reports = (reports[i].dead_nodes for i in ranking if i not in returning_nodes)
-    dead_nodes = find_dead_nodes(len(voters), witness_reports)
+    witnesses = {i for i in ranking if reports[i].dead_nodes and i not in returning_nodes}
+    dead_nodes = find_dead_nodes(len(voters), (reports[i].dead_nodes for i in witnesses))
     omitted_nodes = lost_nodes | find_absent_nodes(records, node_list.version) | dead_nodes
-    if unreachable_nodes := list_unreachable_nodes(voters, reports.keys(), omitted_nodes):
+    unneeded_nodes = voters if dead_nodes else omitted_nodes
+    if unreachable_nodes := list_unreachable_nodes(voters, reports.keys(), unneeded_nodes):
         return MemberStatus(MemberState.WAITING_FOR_NEWEST_DATA, str(unreachable_nodes))
     if not dead_nodes and pending_node not in lost_nodes and needs_pending_log(node_list, logs):
         return MemberStatus(MemberState.WAITING_FOR_PENDING_NODE, str(pending_node))
     is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
     failure_counts = {index: report.failed_start_count for index, report in reports.items()}
-    plan = (
-        plan_recovery(voters, logs, omitted_nodes, pending_node, failure_counts, recovery_id)
-        if ranking
-        else None
-    )
+    plan = plan_witness_recovery(witnesses, logs, failure_counts) if dead_nodes else None
+    if plan is None and ranking:
+        plan = plan_recovery(
+            voters, logs, unneeded_nodes, pending_node, failure_counts, recovery_id
+        )
     cluster_id = draw_cluster_id(reports[ranking[0]].cluster_id, recovery_id) if plan else None
     if plan is None and is_first_start:
         term = max(log.current_term if log else 0 for log in logs.values()) + 1
@@ -88,7 +90,7 @@ def decide_recovery(
         recovery_id, history, base.last_term, node_list.version, admissions
     )
     if number:
-        silent_nodes = tuple(sorted(voters - reports.keys()))
+        silent_nodes = tuple(sorted((voters - reports.keys()) & omitted_nodes))
         timeline = Timeline(recovery_id, base.last_term, base.last_index, silent_nodes, is_rollback)
         history = history | {number: timeline}
     commit_indices = share_commit_index({i: reports[i] for i in ranking}, pending_node)

@@ -6,7 +6,7 @@ members, collects their logs, and starts a set that cannot elect a leader that l
 """
 
 import random
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
 from petrel.etcd.supervisor.timelines import get_first_term, get_timeline_number
@@ -172,8 +172,24 @@ def plan_recovery(
         ranking.insert(position, pending_node)
     if list_unreachable_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
         return None
+    return _create_plan(ranking[:quorum_size], logs)
+
+
+def plan_witness_recovery(
+    witnesses: Set[int], logs: Mapping[int, LogState | None], failure_counts: Mapping[int, int]
+) -> RecoveryPlan | None:
+    """Start all `witnesses`, which are at least a quorum, so that none is needed for an election.
+
+    No witness has forgotten an entry, so Raft's own election keeps every commit. Return None if
+    they have failed to start, and `plan_recovery` has other nodes to select.
+    """
+    has_failed = any(failure_counts[index] for index in witnesses)
+    if has_failed and not witnesses >= set(rank_logs(logs)):
+        return None
+    return _create_plan(witnesses, logs)
+
+
+def _create_plan(node_indices: Iterable[int], logs: Mapping[int, LogState | None]) -> RecoveryPlan:
     highest_term = max(log.current_term for log in logs.values() if log)
-    return RecoveryPlan(
-        node_indices=tuple(sorted(ranking[:quorum_size])),
-        term=get_first_term(get_timeline_number(highest_term) + 1),
-    )
+    term = get_first_term(get_timeline_number(highest_term) + 1)
+    return RecoveryPlan(tuple(sorted(node_indices)), term)

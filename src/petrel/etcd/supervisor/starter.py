@@ -90,12 +90,9 @@ class MemberStarter:
         self._set_status(replace(action, corruption_reason=member.corruption_reason))
         self._expire_damage(member)
 
-    async def exclude_dead_nodes(self, live_nodes: list[int]) -> None:
-        """Restart the members of `live_nodes` through a recovery, although they have a leader."""
-        node_list = self._peers.registry.node_list
-        if node_list.voters.issuperset(live_nodes):
-            action = Recover(live_nodes, lost_nodes=set())
-            await self._recovery.run_recovery(node_list, action, is_exclusion=True)
+    async def exclude_dead_nodes(self, action: Recover) -> None:
+        """Restart the members through a recovery, although they have a leader."""
+        await self._recovery.run_recovery(self._peers.registry.node_list, action)
 
     def _expire_damage(self, member: LocalMember) -> None:
         """Without a quorum there is no replacement, so periodically clear `corruption_reason`."""

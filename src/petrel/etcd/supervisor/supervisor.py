@@ -27,7 +27,7 @@ from petrel.etcd.supervisor.generation_counter import (
     GenerationCounter,
 )
 from petrel.etcd.supervisor.local_member import LocalMember
-from petrel.etcd.supervisor.member_directory import MIN_FREE_BYTES, MemberDirectory
+from petrel.etcd.supervisor.member_directory import MemberDirectory
 from petrel.etcd.supervisor.member_probes import MemberProbes
 from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
@@ -257,6 +257,8 @@ class MemberSupervisor:
                 self._options.cluster_id,
                 self._peers.node_index,
             )
+            await asyncio.to_thread(self._directory.reserve_space)
+            await self._peers.registry.reserve_space()
             history = self._directory.read_history()
             counter = GenerationCounter(
                 self._directory.path / GENERATION_COUNTER_FILE, self._reference_path, history
@@ -291,8 +293,8 @@ class MemberSupervisor:
             if member.process is not None and member.process is not monitored_process:
                 monitored_process = member.process
                 starter.record_exit(await self._monitor_process(member, monitored_process))
-                if self._monitor and (fault := self._monitor.fault) and fault.live_nodes:
-                    await starter.exclude_dead_nodes(list(fault.live_nodes))
+                if self._monitor and (fault := self._monitor.fault) and fault.recovery:
+                    await starter.exclude_dead_nodes(fault.recovery)
                 continue
             try:
                 await starter.try_to_start()
@@ -365,9 +367,15 @@ class MemberSupervisor:
     async def _join_recovery(
         self, member: LocalMember, request: messages.JoinRecovery
     ) -> messages.RecoveryReport | None:
-        if self.has_leader and not request.is_exclusion:
+        dead_nodes = self._peers.find_dead_nodes()
+        if exclusion := request.exclusion:
+            own_versions = member.get_timeline(), self._peers.registry.node_list.version
+            if own_versions != (exclusion.timeline, exclusion.node_list_version):
+                return None
+            dead_nodes |= exclusion.dead_nodes
+        elif self.has_leader:
             return None
-        return await member.join_recovery(request.recovery_id, self._peers.find_dead_nodes())
+        return await member.join_recovery(request.recovery_id, dead_nodes)
 
     async def _call_back(self, _: LocalMember, node_index: int) -> bool | None:
         status = await self._peers.send_request(node_index, messages.GET_STATUS, Empty())
@@ -407,8 +415,10 @@ class MemberSupervisor:
             failed_start_count=0 if member.is_running else member.failed_start_count,
             absences=member.absences if has_usable_log else member.absences.withdraw_exclusions(),
             dead_nodes=dead_nodes,
-            can_restart=has_usable_log and self._directory.get_free_bytes() >= MIN_FREE_BYTES,
+            can_restart=has_usable_log and self._directory.has_space_to_start(),
             recovery_timeout_seconds=member.recovery_timeout_seconds,
+            node_list_version=self._peers.registry.node_list.version,
+            is_coordinating=member.is_coordinating,
         )
 
     def _validate_declaration(self, node_indices: list[int]) -> LocalMember:
