@@ -13,7 +13,7 @@
 **Fix.**
 
 1. While its record has an absent node, a node reads the admissions from etcd in its check every 10 s.
-2. Any witness begins an exclusion, after three further checks for each lower witness. A second silent node delays it by one check, so that nodes that fail together need one exclusion. The recovery then [skips that node](exclusion-waits-for-slowest-node.md).
+2. Any witness begins an exclusion, after three further checks for each lower node. A second silent node delays it by one check, so that nodes that fail together need one exclusion. The recovery then [skips that node](exclusion-waits-for-slowest-node.md).
 3. An exclusion does not wait for a rejoin, which starts again afterwards. That is safe since [a rejoin keeps the quorum size](rejoin-shrinks-quorum.md).
 
 **Cost.** Each node sends one linearizable read per absent node every 10 s. If the lowest witness cannot act, the exclusion comes about 35 s later.

@@ -19,7 +19,7 @@ The elected log may end below the timeline's base, which is the highest log. The
 **What failed.**
 
 - Making the skipped nodes absent was rejected without a trial: each would have replaced its member, one at a time.
-- The first version ranked only serving witnesses. In one run, the slow node stopped its member to coordinate, the next witness then ranked first, and both began an exclusion. A stopped witness now keeps its rank.
+- The first version ranked only serving witnesses. In one run, the slow node stopped its member to coordinate, the next witness then ranked first, and both began an exclusion. The second version ranked the nodes whose timers had expired, and the second node then went first in 3 of 10 runs of the test. The rank now counts every lower node that could restart.
 - The model first reported a loss with skipped nodes. It used the left-out nodes as the cluster ID, so two recoveries had the same one. It now uses the reporters, which were the same thing before.
 
 **Measurements.** Five nodes, one dead, one with 0.035 cores, after about 3,000 uploads, on five cores that also ran other tests. The outage is the longest time in which no healthy node answered. The reproduction was extended to wait for the exclusion, because it otherwise ends while a slow coordinator still reads its log.

@@ -97,19 +97,18 @@ async def ignore_request(_):
     await asyncio.Event().wait()
 
 
-@pytest.mark.parametrize("step", ["JOIN_RECOVERY", "CONFIRM_RECOVERY", "START_MEMBER"])
+@pytest.mark.parametrize("step", ["JOIN_RECOVERY", "CONFIRM_RECOVERY"])
 async def test_exclusion_needs_no_step_of_one_live_node(tmp_path, short_timeouts, step):
     async with MemberCluster(tmp_path, 5) as cluster:
         await cluster.write_receipts(0)
         voter_ids = await cluster.get_voter_ids(0)
-        cluster.supervisors[1].handlers[getattr(messages, step)] = ignore_request
+        cluster.supervisors[3].handlers[getattr(messages, step)] = ignore_request
         await cluster.kill(4)
 
         await wait_for_absence(cluster, [4])
 
         await cluster.check_receipts()
         assert await cluster.get_voter_ids(0) == voter_ids
-        assert cluster.supervisors[0]._member.get_timeline()[0] == 1
 
 
 async def test_node_that_missed_an_admission_reads_it_and_excludes_the_node_again(

@@ -41,7 +41,7 @@ def test_every_witness_excludes_a_dead_node_after_a_delay_by_its_rank():
     statuses = dict.fromkeys(range(4), WITNESS_STATUS)
     check_counts = [plan_exclusion(index, NODE_LIST, statuses)[1] for index in statuses]
     assert check_counts == [0, 3, 6, 9]
-    statuses[0] = replace(WITNESS_STATUS, is_serving=False)
+    statuses[0] = replace(WITNESS_STATUS, is_serving=False, dead_nodes=set())
     assert plan_exclusion(1, NODE_LIST, statuses)[1] == 3
 
 

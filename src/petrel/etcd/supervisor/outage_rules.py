@@ -107,8 +107,8 @@ def plan_exclusion(
     dead_nodes = silent_nodes & find_dead_nodes(len(node_list.voters), witness_reports)
     if not dead_nodes:
         return None
-    # A lower witness that does not serve may have stopped its member to begin the exclusion.
-    rank = sum(i < node_index and s.can_restart for i, s in participants.items() if s.dead_nodes)
+    # A lower node that is no witness now may be one at its next check, or may have just begun.
+    rank = sum(i < node_index and s.can_restart for i, s in participants.items())
     # Nodes that failed together count as dead up to one check apart, and need only one exclusion.
     check_count = EXCLUSION_CHECKS_PER_RANK * rank + (dead_nodes != silent_nodes)
     exclusion = Exclusion(timeline, node_list.version, dead_nodes)
