@@ -9,19 +9,21 @@ scores. The teacher's AUROC was 0.50 on its own images.
 **Cause.** The client took the later of the cluster's signed statement and the directory's, so that a restore
 cannot return a site to earlier images. A statement does not name its task.
 
-**Fix.** The directory stores one statement per task, and a task reads only its own. `fetch` refuses to
-replace an index that only other tasks have fetched. A task without any statement refuses a fetched
+**Fix.** The directory stores one statement per task, and a task reads only its own. `fetch` replaces a
+file only if its task alone uses the directory, and has fetched that file. A task without any statement refuses a fetched
 directory, whose files it would otherwise read unverified.
 
 A statement of release 0.5.0 has no task, so it is not read. The first command that finds the directory's
 index signed for its task stores the statement again, so no image is downloaded twice.
 
 **Options.** Signing the task's name would be stronger, but the 0.5.0 SDK refuses unknown fields. One owner
-per directory would refuse two tasks on the same images, which worked.
+per directory would refuse two tasks on the same images, which worked. Refusing by the stored index did that
+too once one task grew, and let any task overwrite a directory of 0.5.0; a second model found both.
 
 **A wrong step.** The first version kept the transport in the object that is pickled for the worker
 processes. The test of an interrupted fetch caught that.
 
 **Cost.** A directory of 0.5.0 whose statement a restore had already lost needs `set-images` again.
+If an image's content changed before its first use by this release, that file must be deleted by hand.
 
 **Tests.** `test_task_never_uses_the_images_of_another_task` and `tests/upgrade/test_image_directories.py`.

@@ -299,10 +299,17 @@ def test_task_never_uses_the_images_of_another_task(published, path, tmp_path):
     published.fetch_images(other_path := tmp_path / "other", "--task=other")
     assert "300 of 300 images are missing or changed" in check_images(other_path, "default")
 
-    published.run_operator(
-        "proxy-set", "set-images", published.output, "--url", url, "--task=other"
-    )
-    assert published.fetch_images(path, "--task=other")["downloaded_count"] == 0
+    shutil.rmtree(path / ".petrel" / "tasks")  # Release 0.5.0 recorded no task.
+    assert "not fetched for the task" in published.fetch_images(path, "--task=other", exit_code=1)
+    assert published.fetch_images(path)["downloaded_count"] == 0
+
+    # Another index of equal files can share the directory.
+    write_png(shutil.copytree(published.source, tmp_path / "grown") / "added.png")
+    create_set(tmp_path / "grown", output)
+    published.run_operator("proxy-set", "update", output / "proxy-set.csv", "--task=other")
+    published.run_operator("proxy-set", "set-images", output, "--url", url, "--task=other")
+    assert published.fetch_images(path, "--task=other")["downloaded_count"] == 1
+    assert published.fetch_images(path)["downloaded_count"] == 0
 
 
 def test_unreachable_new_index_comes_from_the_mirror_or_leaves_the_earlier_one(

@@ -124,19 +124,11 @@ class ProxyImages:
         with replace_atomically(self._tasks_path / f"{task}.json") as file:
             file.write(msgspec.json.encode(record))
 
-    def refuse_other_task(self, transport: Transport, index_content: bytes) -> None:
-        """Raise ImageError if the directory's `index_content` is only other tasks' index."""
-        tasks = [
-            path.stem
-            for path in sorted(self._tasks_path.glob("*.json"))
-            if (record := self._read_record(transport, path.stem))
-            and is_signed_content(index_content, record.signed_index)
-        ]
-        if tasks and transport.task not in tasks:
-            raise ImageError(
-                f"{self.path} has the images of the task {tasks[0]}; fetch those of the task "
-                f"{transport.task} into another directory"
-            )
+    def read_statements(self, transport: Transport) -> dict[str, SignedIndex]:
+        """Return the stored statement of each task that uses the directory."""
+        tasks = sorted(path.stem for path in self._tasks_path.glob("*.json"))
+        records = {task: self._read_record(transport, task) for task in tasks}
+        return {task: record.signed_index for task, record in records.items() if record}
 
     def _read_record(self, transport: Transport, task: str) -> FetchRecord | None:
         with suppress(OSError, ValueError, msgspec.DecodeError):

@@ -105,7 +105,6 @@ class _Fetcher:
         index_path = self._images.index_path
         content = stored_content = index_path.read_bytes() if index_path.exists() else b""
         if not is_signed_content(content, record.signed_index):
-            self._images.refuse_other_task(transport, stored_content)
             content = self._server.download_index(record.signed_index)
         shards = [
             Shard(shard.name, [image for image in shard.images if image.image_id in image_ids])
@@ -118,7 +117,7 @@ class _Fetcher:
         shards = self._map_shards(self._select_needed_images, shards, on_check)
         needed = _list_images(shards)
         if content is not stored_content:
-            self._refuse_foreign_files(needed, stored_content)
+            self._refuse_foreign_files(transport, needed, stored_content)
         self._prepare_directory(needed)
         if content is not stored_content:
             with replace_atomically(index_path) as file:
@@ -157,17 +156,23 @@ class _Fetcher:
             record_progress()
         return Shard(shard.name, needed)
 
-    def _refuse_foreign_files(self, needed: list[IndexedImage], stored_content: bytes) -> None:
-        """Only a file that the previous fetch has listed may be replaced."""
+    def _refuse_foreign_files(
+        self, transport: Transport, needed: list[IndexedImage], stored_content: bytes
+    ) -> None:
+        """A file may be replaced only if this task has fetched it, and no other one may use it."""
         image_ids = {image.image_id for image in needed if os.path.lexists(self._get_path(image))}
+        statements = self._images.read_statements(transport)
+        own = statements.pop(transport.task, None)
+        if image_ids and own and not statements and is_signed_content(stored_content, own):
+            stored_images = decode_index(stored_content).iterate_images()
+            image_ids.difference_update(image.image_id for image in stored_images)
         if image_ids:
-            with suppress(ImageError):
-                stored_images = decode_index(stored_content).iterate_images()
-                image_ids.difference_update(image.image_id for image in stored_images)
-        if image_ids:
+            origin = f"were not fetched for the task {transport.task}"
+            origin = f"may belong to the task {min(statements)}" if statements else origin
             raise ImageError(
                 f"{self._directory} has files that differ from the proxy images of the same names, "
-                f"and were not fetched; move or delete them:{format_listing(sorted(image_ids))}"
+                f"and {origin}; use another directory, or move or delete them:"
+                f"{format_listing(sorted(image_ids))}"
             )
 
     def _prepare_directory(self, needed: list[IndexedImage]) -> None:
