@@ -17,8 +17,8 @@ The same mechanism also refused a right array: after one failed upload, two part
 nothing about the columns. For whole sets, it promised that inference and did not make it.
 
 **Fix.** The inference is deleted, so an array of a part must name that part. A default set does not name an
-array once the program has read the image IDs of another set of that shape, which the cluster selected for
-it. Earlier calls can thus only cause a refusal, and never select an order. Once the cluster has lost a
+array once a call has returned another set of that shape, which the cluster selected. For a default from the
+environment, the state directory records that. Earlier calls can thus only cause a refusal, and never select an order. Once the cluster has lost a
 history, nodes refuse new uploads of SDKs before 0.5.0 with the upgrade step. They recognize them by the
 missing `Petrel-Scored-Proxy-Set`.
 
@@ -31,13 +31,18 @@ missing `Petrel-Scored-Proxy-Set`.
 | Refuse a default that differs from the round's set | Staying on an earlier set is the documented use of a default |
 | Send `array_order` to the 0.4.0 SDK again | Code for that release alone. It would also cover downloads |
 
+A first version kept that fact in memory, and only once `image_ids` had been read, so that a job could poll
+for updates. A second model broke it with `proxy-set export --round`, and with a job that read only `findings`.
+
 **Left.** The download requests of the 0.4.0 SDK equal those of 0.5.0, so a node cannot refuse them.
 
-**Cost.** Programs that uploaded a part's array without its ID must pass it.
+**Cost.** Programs that uploaded a part's array without its ID must pass it. So must a job that only polls
+the newest set, after an update that keeps the shape.
 
 **Reproductions.** The two scripts that upload an unnamed part now name it in their first round, or in every
 round where the array is right. Their checks are unchanged.
 
 **Tests.** `test_default_set_does_not_name_an_array_once_another_sets_ids_were_read`,
+`test_variable_does_not_name_an_array_once_a_command_has_exported_another_set`,
 `test_cluster_equals_the_aggregator_and_charges_once_per_cycle` and
 `test_upload_after_a_restore_is_refused_with_the_upgrade_step`.

@@ -106,14 +106,25 @@ def test_default_set_does_not_name_an_array_once_another_sets_ids_were_read(orde
     ordered.update_proxy_set()
     ordered.abandon_round()
     with ordered.create_client(site, proxy_set_id=template.id) as client:
-        selected = getattr(client, method)()
         assert client.validate_predictions(ordered.create_scores(template, 0)).is_valid
-        scores = ordered.create_scores(selected, 0)  # It reads `image_ids`.
+        scores = ordered.create_scores(selected := getattr(client, method)(), 0)
         with pytest.raises(PredictionError, match=f"{template.id}.*{selected.id}"):
             client.upload_predictions(scores)
         assert client.validate_predictions(scores, proxy_set_id=selected.id).is_valid
         client.proxy_set_id = selected.id
         assert client.upload_predictions(scores).proxy_set == selected.id
+
+
+def test_variable_does_not_name_an_array_once_a_command_has_exported_another_set(ordered, tmp_path):
+    site, template = enrol_site(ordered)
+    updated, shell = export_update(ordered, site), SiteShell(tmp_path, site)
+    shell.environment["PETREL_PROXY_SET_ID"] = template.id
+    np.save(tmp_path / "scores.npy", ordered.create_scores(template, 0))
+    assert shell.run_petrel("validate", "scores.npy").returncode == 0
+    assert shell.run_petrel("proxy-set", "export", "--newest").returncode == 0
+    refusal = shell.run_petrel("upload", "scores.npy")
+    assert refusal.returncode == 1 and updated.id in refusal.stderr
+    assert shell.run_petrel("upload", "scores.npy", "--proxy-set-id", template.id).returncode == 0
 
 
 def test_unknown_set_is_refused_before_any_wait(ordered):

@@ -62,10 +62,8 @@ def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Comma
         @click.option(
             "--proxy-set-id",
             metavar="ID",
-            envvar=PROXY_SET_VARIABLE,
-            show_envvar=True,
             help="The proxy set that the site uses. Files without image IDs need it once the "
-            "cluster has had several sets, a restore or a fork.",
+            f"cluster has had several sets, a restore or a fork.  [default: ${PROXY_SET_VARIABLE}]",
         )
         @json_option
         @functools.wraps(command)

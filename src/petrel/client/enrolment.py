@@ -117,10 +117,6 @@ class EnrolmentReader:
             if set_id in likely_ids or self._state.get_proxy_set_path(set_id).exists()
         ]
 
-    def has_returned_image_ids(self, proxy_set_id: str) -> bool:
-        """Whether the caller has read the set's `image_ids`."""
-        return proxy_set_id in self._image_id_lists
-
     def load_set(self, proxy_set_id: str) -> ProxySet:
         """Return any set of the cluster; one that is cached needs no connection."""
         if self._proxy_set is None or self._proxy_set.id != proxy_set_id:

@@ -17,6 +17,7 @@ from petrel.client.errors import (
     PredictionError,
     ProblemError,
     TransportError,
+    UnknownProxySetError,
 )
 from petrel.client.network.download import ProgressCallback, ignore_progress
 from petrel.client.network.transport import Transport
@@ -36,6 +37,7 @@ from petrel.client.uploads.submission import Submitter
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo, SiteInfo
+from petrel.protocol.parts import parse_part_id
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.signatures import decode_document
 from petrel.protocol.site_report import SiteReport
@@ -75,8 +77,10 @@ class Client:
         if not public_keys or not all(map(PUBLIC_KEY.fullmatch, public_keys)):
             raise CredentialsError("signing_public_keys must list keys of 64 hexadecimal digits")
         self._proxy_set_id = proxy_set_id or os.environ.get(PROXY_SET_VARIABLE) or None
-        self._selected_shapes: dict[str, tuple[int, int]] = {}
-        """By ID, the sets that the cluster has selected for a call since `proxy_set_id` was set."""
+        self._is_default_inherited = not proxy_set_id
+        """Whether other processes may share the default, through the environment."""
+        self._other_set_id: str | None = None
+        """A set of the default's shape that a call has returned without being asked for it."""
         self.task = select_task(task)
         self._ca_file = ca_file
         self.state = StateDirectory(state_directory, self.task)
@@ -123,7 +127,7 @@ class Client:
     @proxy_set_id.setter
     def proxy_set_id(self, proxy_set_id: str | None) -> None:
         self._proxy_set_id = proxy_set_id
-        self._selected_shapes.clear()
+        self._is_default_inherited, self._other_set_id = False, None
 
     def __enter__(self) -> Self:
         return self
@@ -167,8 +171,16 @@ class Client:
 
     def _load_selected_set(self, proxy_set_id: str) -> ProxySet:
         """Return a set that the caller has not named, and that may differ from its default."""
+        default_id, default_shape = self.proxy_set_id, None
+        # A node refuses an array under the ID of another round's part.
+        if default_id and default_id != proxy_set_id and parse_part_id(default_id)[1].is_whole:
+            with suppress(UnknownProxySetError):
+                default_shape = self._enrolments.load_set(default_id).shape
         proxy_set = self._enrolments.load_set(proxy_set_id)
-        self._selected_shapes[proxy_set_id] = proxy_set.shape
+        if default_id and default_shape == proxy_set.shape:
+            self._other_set_id = proxy_set_id
+            if self._is_default_inherited:
+                self.state.record_other_set(default_id, proxy_set_id)
         return proxy_set
 
     def get_enrolment(self) -> Enrolment:
@@ -280,13 +292,12 @@ class Client:
     def _create_source(
         self, predictions: Any, options: ReadOptions, proxy_set_id: str | None
     ) -> PredictionSource:
-        listed_shapes = {
-            set_id: shape
-            for set_id, shape in self._selected_shapes.items()
-            if not proxy_set_id and self._enrolments.has_returned_image_ids(set_id)
-        }
-        set_id = proxy_set_id or self.proxy_set_id
-        return PredictionSource(predictions, options, set_id, self._enrolments, listed_shapes)
+        if proxy_set_id or not self.proxy_set_id:
+            return PredictionSource(predictions, options, proxy_set_id, self._enrolments, None)
+        other_id = self._other_set_id
+        if self._is_default_inherited:
+            other_id = other_id or self.state.read_other_set(self.proxy_set_id)
+        return PredictionSource(predictions, options, self.proxy_set_id, self._enrolments, other_id)
 
     def get_latest_manifest(self) -> Manifest | None:
         """Like `get_latest_teacher`, but return only the manifest, with its retractions."""

@@ -6,6 +6,7 @@
     v1/receipts/<CA and site hash>.json         the site's last receipt; `.lost` marks a lost one
     v1/proxy-sets/<id>                          cached image IDs
     v1/proxy-sets/<id>.json                     the set's description
+    v1/proxy-sets/<id>.other                    another set of its shape, listed under that default
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/downloaded.json            the manifest of the newest complete download
     v1/clusters/<id>/<version>.codes            its codes, and those of a later, incomplete one
@@ -94,6 +95,16 @@ class StateDirectory:
 
     def get_proxy_set_info_path(self, proxy_set_id: str) -> Path:
         return self.get_proxy_set_path(proxy_set_id).with_suffix(".json")
+
+    def record_other_set(self, default_id: str, other_id: str) -> None:
+        """Record that an array under the default `default_id` may have `other_id`'s order."""
+        if self.read_other_set(default_id) is None:
+            path = self.get_proxy_set_path(default_id).with_suffix(".other")
+            self.write_record(path, msgspec.Raw(msgspec.json.encode(other_id)))
+
+    def read_other_set(self, default_id: str) -> str | None:
+        content = self.read_cache(self.get_proxy_set_path(default_id).with_suffix(".other"))
+        return None if content is None else content.decode(errors="replace").strip('"')
 
     def get_site_directory(self, cluster_id: str, site_name: str) -> Path:
         return self._get_cluster_directory(cluster_id) / "sites" / _hash_name(site_name)

@@ -1,7 +1,6 @@
 """Reading one call's predictions on the proxy set that the caller names, or that their IDs fit."""
 
 import os
-from collections.abc import Mapping
 from typing import Any
 
 from petrel.client.array_order import NAMING_REMEDY, Enrolment
@@ -21,7 +20,7 @@ PART_AMBIGUITY = (
 class PredictionSource:
     """It reads `content` at most once per set. Its methods raise PredictionError.
 
-    `listed_shapes` has, by ID, the sets whose order an array may have instead of `proxy_set_id`'s.
+    `other_set_id` is a set whose order an array may have instead of that of `proxy_set_id`.
     """
 
     def __init__(
@@ -30,13 +29,13 @@ class PredictionSource:
         options: ReadOptions,
         proxy_set_id: str | None,
         enrolments: EnrolmentReader,
-        listed_shapes: Mapping[str, tuple[int, int]],
+        other_set_id: str | None,
     ) -> None:
         self._content = content
         self._options = options
         self._set_id = content.proxy_set.id if isinstance(content, Predictions) else proxy_set_id
         self._enrolments = enrolments
-        self._listed_shapes = {} if isinstance(content, Predictions) else listed_shapes
+        self._other_set_id = None if isinstance(content, Predictions) else other_set_id
         self._loaded: dict[str, Predictions] = {}
 
     def read_on_set(self, proxy_set_id: str) -> Predictions:
@@ -88,14 +87,13 @@ class PredictionSource:
         """Return why an array with the shape of `proxy_set` may have another order."""
         if proxy_set.id != self._set_id:
             return PART_AMBIGUITY if proxy_set.whole_set else enrolment.describe_ambiguity()
-        for set_id, shape in self._listed_shapes.items():
-            if shape == proxy_set.shape and set_id != proxy_set.id:
-                return (
-                    f"an array has no image IDs. The client's default proxy_set_id is "
-                    f"{proxy_set.id}, but the program has read the image IDs of {set_id}, which "
-                    "has the same shape. Pass the scored set's ID as proxy_set_id to this call"
-                )
-        return None
+        if self._other_set_id is None:
+            return None
+        return (
+            f"an array has no image IDs. The default proxy set is {proxy_set.id}, but the site has "
+            f"since listed {self._other_set_id}, which has the same shape. Name the set that was "
+            f"scored in this call: {NAMING_REMEDY}"
+        )
 
     def _read_on_fitting_set(self, set_ids: list[str]) -> Predictions:
         """Use the first set of which a table lacks the fewest rows. Its cells fit each alike."""
