@@ -17,8 +17,14 @@ the deployed directory. A known image overrides its patient ID, since an export 
 patients anew would otherwise move most validation images to training each time.
 
 **Directories of 0.5.0** have no record. The first start computes it from the table as 0.5.0 read
-it, so an edit before the upgrade stays unknown. A newly matched patient column can leave few
-patients without a training image; a warning then advises a new directory.
+it, so an edit before the upgrade stays unknown.
+
+**What failed.** A model that tested the fix found that a newly matched column `MRN` joined every
+validation image to a training image. All scores became 0.5, and `best/` a collapsed checkpoint. If
+new IDs would take over half of the validation images, these now stay, with a warning that advises a
+new directory. Without a record, every absent file also counted as lost, which stopped sites whose
+tables had always listed some; the earlier release's cache now says which files it read. Several
+customary patient columns, or one with gaps, give a warning instead of a new refusal.
 
 **Cost.** A load reads the private images' cache entries twice. The record has up to 24 bytes per
 image. A site that deletes most of a finding's images must delete their rows too.

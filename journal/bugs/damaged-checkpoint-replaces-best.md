@@ -19,6 +19,11 @@ A directory of 0.5.0 gets its digests at the first start: those of the best chec
 `provenance.json`, and the others from their files. Earlier damage to those others stays unknown.
 An older directory has no `provenance.json`, so the agent refuses to choose if the two copies differ.
 
+**What failed.** A model that tested the fix found two regressions. A read error counted as damage, so
+one round without permissions excluded every checkpoint, and a collapsed one became `best/`; it is
+now retried. The digests also covered the targets of symbolic links, which a site may edit; these are
+now hashed only for `provenance.json`.
+
 **Cost.** Each load reads the checkpoint once more. A learner that changes a checkpoint after `save`
 now has a damaged one. A damaged latest checkpoint without a copy stops the votes until it is
 deleted, as one that does not load always did.

@@ -15,14 +15,18 @@ by up to 0.9 from those of the same picture as an 8-bit PNG, without a warning.
 | A 16-bit PNG whose maximum is 4,096 | That needs 13 bits, so it was half as bright | A maximum up to 1/64 above a bit count is clipped, and `sBIT` is used if present |
 | An irregular EXIF block, or a PNG profile over 1 MiB | Pillow rewrites the block, and limits the profile | Only the orientation is read, and compressed metadata is dropped first |
 
+**What failed.** A model that tested the fix found three regressions. The guess of the bit count
+doubled a dark 16-bit RGB file; with several channels it now applies up to 14 bits if they are equal,
+and otherwise up to 12. Multiples of 257 always mean the whole range. The dropped text chunks could
+hold the orientation, so those are kept. Float Pixel Data has no Bits Stored.
+
 **What remains.** Without `sBIT`, a file does not state its bit count, so a 12-bit image whose
 maximum is below about 2,080 is still read as 11 bits, and is twice as bright. One bit count per data
 set would make an image's score depend on the other files, in the cache and in `petrel predict`.
 Dividing by the maximum has no steps, but brightens every image that is right today. Allowing only
 even counts halves the brightness of 11, 13 and 15 bits. None of the three was measured.
 
-**Cost.** The cache's key changes, so each site embeds its images again. A PNG's orientation counts
-only in its `eXIf` chunk or in uncompressed text.
+**Cost.** The cache's key changes, so each site embeds its images again.
 
 **Tests.** `tests/learner/test_pixels.py`; one case of `test_dark_16_bit_png_stays_dark` is expected
 to fail.

@@ -1,6 +1,9 @@
 """Damage to a file that `load` does not read never reaches `best`."""
 
 import hashlib
+import os
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -11,6 +14,7 @@ from tests.agent.test_agent_directory import run_until_prediction
 from tests.agent.test_agents import AgentSite, train_for_one_round
 from tests.agent.test_learner_exits import extend_learner
 from tests.client.ordered_network import SETTINGS
+from tests.release import REPOSITORY_DIRECTORY
 
 SAVE_EXPORT = """
 save_versions = RecordingLearner.save
@@ -19,6 +23,61 @@ def save_export(self, directory):
     (directory / "export").write_text(json.dumps(self.versions))
 RecordingLearner.save = save_export
 """
+CHECK_BEST_AFTER_FAULT = """
+import sys
+from contextlib import suppress
+from pathlib import Path
+from petrel.client.agent.directory import AgentDirectory
+from petrel.client.agent.learner import LearnerError
+from petrel.client.agent.lineage import Lineage
+from petrel.client.agent.model import CheckpointedModel
+from petrel.client.agent.provenance import Origin, TeacherRecord
+from petrel.client.errors import StateError
+from tests.metadata.test_forks import create_manifest
+
+root, fault = Path(sys.argv[1]), sys.argv[2]
+
+class Learner:
+    step_count, manifest = 0, create_manifest(1)
+    def distill(self, teacher):
+        self.step_count += 1
+    def evaluate(self):
+        return -abs(self.step_count - 1)
+    def save(self, directory):
+        (directory / "weights").write_text(str(self.step_count))
+        (directory / "notes").symlink_to(root / "notes")
+    def load(self, directory):
+        self.step_count = int((directory / "weights").read_text())
+
+(root / "notes").write_text("first")
+directory = AgentDirectory(root / "agent")
+with directory.lock_agent():
+    model = CheckpointedModel(Learner(), directory, 8)
+    lineage = model.prepare_lineage(Lineage())
+    for _ in range(2):
+        lineage = model.distill_teacher(lineage, Learner(), TeacherRecord(1), Origin())
+    directory.update_derived_files(lineage)
+    if fault == "read_error":
+        for name in ("best", "checkpoints/1"):
+            (root / "agent" / name / "weights").chmod(0)
+    else:
+        (root / "notes").write_text("second")
+    with suppress(StateError):
+        model.repair_copies(lineage)
+    lineage = model.verify_best(lineage)
+    for _ in range(2):
+        with suppress(LearnerError if fault == "read_error" else ()):
+            lineage = model.prepare_lineage(lineage)
+    assert lineage.best.number == 1 and not model.warnings
+"""
+
+
+@pytest.mark.parametrize("fault", ["read_error", "changed_link_target"])
+def test_checkpoint_without_damage_stays_the_best(tmp_path, fault):
+    capabilities = "-dac_override,-dac_read_search"
+    prefix = ["setpriv", f"--bounding-set={capabilities}", f"--inh-caps={capabilities}"]
+    command = [sys.executable, "-c", CHECK_BEST_AFTER_FAULT, tmp_path, fault]
+    subprocess.run(prefix * (os.getuid() == 0) + command, cwd=REPOSITORY_DIRECTORY, check=True)
 
 
 @pytest.mark.slow

@@ -11,6 +11,7 @@ from petrel.client.agent.lineage import Lineage
 from petrel.client.agent.model import CheckpointedModel
 from petrel.client.agent.provenance import Origin, TeacherRecord
 from petrel.client.images.directory import ProxyImages
+from petrel.learner.conversion import compute_backbone_digest
 from petrel.learner.head_learner import HeadLearner
 from petrel.learner.labels import read_label_table
 from petrel.learner.sources import find_model
@@ -66,6 +67,11 @@ class Site:
     def list_scores(self):
         return [checkpoint.score for checkpoint in self.lineage.checkpoints]
 
+    def imitate_release_0_5(self):
+        self.agent_directory.split_path.unlink()
+        digest = compute_backbone_digest(find_model(str(self.directory / "backbone.onnx")))
+        self.learner.cache.model.path.parent.rename(self.directory / "cache" / digest)
+
     def move_images(self, rows, source, target):
         (self.directory / target).mkdir(exist_ok=True)
         for row in rows:
@@ -106,16 +112,23 @@ def test_copy_of_a_training_image_is_not_validated_on(site):
     assert site.restart_agent() == expected
 
 
-def test_directory_without_a_record_keeps_the_training_images_of_release_0_5(site):
-    patient_ids, site.patient_ids = site.patient_ids, site.paths
+@pytest.mark.parametrize("has_record", [True, False])
+def test_added_patient_column_does_not_empty_the_validation_part(site, has_record):
+    site.patient_ids = site.paths
     site.restart_agent()
-    site.agent_directory.split_path.unlink(missing_ok=True)
-    site.patient_column, site.patient_ids = "MRN", patient_ids
-    site.restart_agent()
-    has_training_image = ~select_validation_rows(site.paths).reshape(-1, 2).all(axis=1)
-    trained_ids = np.array(patient_ids[::2])[has_training_image]
-    assert set(trained_ids).isdisjoint(site.learner._data.validation.patient_ids)
-    assert any("held out for validation" in each for each in site.model.warnings)
+    expected = site.distill_teacher()
+    if not has_record:
+        site.imitate_release_0_5()
+    site.patient_column, site.patient_ids = "MRN", np.arange(IMAGE_COUNT) // 20
+    assert site.restart_agent() == site.restart_agent() == expected
+    assert any("both training and validation" in each for each in site.model.warnings)
+
+
+def test_images_that_release_0_5_never_read_are_not_lost(site):
+    site.move_images(range(60, IMAGE_COUNT), "archive", "offline")
+    expected = site.restart_agent()
+    site.imitate_release_0_5()
+    assert site.restart_agent() == expected
 
 
 @pytest.mark.parametrize("has_record", [True, False])
@@ -123,7 +136,7 @@ def test_checkpoints_are_not_scored_while_the_archive_is_offline(site, has_recor
     site.restart_agent()
     expected = site.distill_teacher()
     if not has_record:
-        site.agent_directory.split_path.unlink(missing_ok=True)
+        site.imitate_release_0_5()
     site.move_images(range(4, IMAGE_COUNT), "archive", "offline")
     with pytest.raises(LearnerError, match="156 of the 160 private images are no longer readable"):
         site.restart_agent()

@@ -70,6 +70,13 @@ def test_unused_column_is_reported_if_none_identifies_the_patient(read_labels):
     assert read_labels(text, columns={"Fallnummer": "patient_id"}).patient_ids == ["17"]
 
 
+@pytest.mark.parametrize(
+    "text", ["path,MRN,Subject No,Edema\na.png,7,8,1\n", "path,MRN,Edema\na.png,M,1\nb.png,,1\n"]
+)
+def test_ambiguous_customary_patient_column_is_reported(read_labels, text):
+    assert "'MRN'" in read_labels(text).patient_column_problem
+
+
 def test_paths_may_lack_their_extension_if_one_file_fits(read_labels, tmp_path):
     assert read_labels("path,Edema\na,1\n").paths == [str(tmp_path / "a.png")]
     (tmp_path / "a.JPG").touch()

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pydicom
 import pytest
-from PIL import Image, ImageOps
+from PIL import Image, ImageOps, PngImagePlugin
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels import apply_modality_lut, apply_windowing
 from pydicom.uid import ImplicitVRLittleEndian, JPEG2000Lossless, RLELossless
@@ -77,12 +77,28 @@ def encode_16_bit_png(channels, *extra_chunks):
     )
 
 
+def encode_png_with_xmp():
+    info, text = PngImagePlugin.PngInfo(), '<rdf:Description tiff:Orientation="6"/>'
+    info.add_itxt("XML:com.adobe.xmp", text, zip=True)
+    return encode_image(np.rot90(GRADIENT), pnginfo=info)
+
+
+def encode_float_dicom():
+    dataset, output = pydicom.dcmread(io.BytesIO(encode_dicom(GRADIENT))), io.BytesIO()
+    del dataset.PixelData, dataset.BitsStored, dataset.HighBit, dataset.PixelRepresentation
+    dataset.BitsAllocated, dataset.FloatPixelData = 32, GRADIENT.astype("<f4").tobytes()
+    dataset.save_as(output)
+    return output.getvalue()
+
+
 LEVELS = np.arange(4096) // 16
 OPAQUE = np.full_like(DEEP_GRADIENT, 2**16 - 1)
 ROTATED_EXIF_WITH_TEXT_RESOLUTION = b"Exif\0\0II*\0" + struct.pack(
     "<IH HHII HHI4s I", 8, 2, 274, 3, 1, 6, 282, 2, 3, b"96", 0
 )
 ENCODERS = {
+    "orientation in XMP": encode_png_with_xmp,
+    "float DICOM": encode_float_dicom,
     "12-bit RGB PNG": lambda: encode_16_bit_png([DEEP_GRADIENT * 16 + 8] * 3),
     "12-bit RGBA PNG": lambda: encode_16_bit_png([*[DEEP_GRADIENT * 16 + 8] * 3, OPAQUE]),
     "12-bit PNG with alpha": lambda: encode_16_bit_png([DEEP_GRADIENT * 16 + 8, OPAQUE]),
@@ -181,12 +197,20 @@ def test_orientation_equals_that_of_pillow(orientation):
     [
         (16, [b"sBIT\x0c"]),
         (257, [b"sBIT\x0c"]),
+        (257, []),
         pytest.param(16, [], marks=expect_failure("nothing states the file's bit count")),
     ],
 )
 def test_dark_16_bit_png_stays_dark(factor, chunks):
     content = encode_16_bit_png([DEEP_GRADIENT // 4 * factor], *chunks)
     assert np.abs(decode_image(content, SIZE)[..., 0].astype(int) - GRADIENT // 4).max() <= 1
+
+
+@pytest.mark.parametrize(("divisor", "weights"), [(3, [1, 1, 1]), (8, [1, 1, 0])])
+def test_dark_16_bit_photograph_stays_dark(divisor, weights):
+    channels = [DEEP_GRADIENT // divisor * weight for weight in weights]
+    pixels = decode_image(encode_16_bit_png([256 * each for each in channels]), SIZE)
+    assert np.abs(pixels.astype(int) - np.dstack(channels)).max() <= 1
 
 
 def test_truncated_jpeg_stream_and_shifted_bits_are_refused():

@@ -11,6 +11,7 @@ import time
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -112,6 +113,16 @@ class OutputCache:
                         on_progress(len(files) - len(missing_rows) + index + 1)
             store_entries(database, entries)
         return outputs, errors
+
+
+def list_cached_paths(directory: Path) -> list[str]:
+    """Return the unsigned files that the cache in `directory` has read; none if it is unusable."""
+    uri = f"{(directory / DATABASE_NAME).absolute().as_uri()}?mode=ro"
+    try:
+        with closing(sqlite3.connect(uri, LOCK_TIMEOUT_SECONDS, uri=True)) as database:
+            return [os.fsdecode(path) for [path] in database.execute("SELECT path FROM files")]
+    except sqlite3.Error:
+        return []
 
 
 def read_status(file: ImageFile) -> str | None:

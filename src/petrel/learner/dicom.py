@@ -63,7 +63,7 @@ def _read_dataset(content: bytes) -> pydicom.Dataset:
         # The decoders fill the rest of a truncated stream with a constant.
         if JPEG_END_MARKER not in b"".join(generate_fragments(dataset.PixelData)):
             raise ValueError("the DICOM file's JPEG stream is truncated")
-    elif (high_bit := dataset.get("HighBit") or 0) >= (bit_count := dataset.BitsStored):
+    elif (high_bit := dataset.get("HighBit") or 0) >= (bit_count := dataset.get("BitsStored", 64)):
         raise ValueError(f"the DICOM file's High Bit is {high_bit}; expected {bit_count - 1}")
     # Enhanced CT and MR images have their transforms in functional groups.
     for group_name in ("SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"):
@@ -79,7 +79,7 @@ def _apply_grayscale_transforms(
 ) -> Intensities:
     values = _apply_modality_transform(stored_values, dataset)
     if tables := dataset.get("VOILUTSequence"):
-        is_signed = _compute_output_range(dataset)[0] < 0
+        is_signed = stored_values.dtype.kind == "f" or _compute_output_range(dataset)[0] < 0
         first_value, entries = _read_table(tables[0], dataset, is_signed)
         # Some devices declare 16 bits for entries of 12, or 8 bits for entries of 16.
         declared_count, used_count = tables[0].LUTDescriptor[2], int(entries.max()).bit_length()

@@ -18,7 +18,7 @@ from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
 from petrel.learner.class_heads import compute_distributions, create_trainer, encode_head_codes
-from petrel.learner.conversion import load_model
+from petrel.learner.conversion import compute_backbone_digest, load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
 from petrel.learner.outputs import check_files, load_all_outputs
@@ -26,7 +26,7 @@ from petrel.learner.proxy_features import ProxyFeatures
 from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teacher_head
 from petrel.learner.sources import ModelSource
 from petrel.learner.split import SplitRecord
-from petrel.learner.validation import VALIDATION_SHARE, compute_resampled_aurocs, has_both_classes
+from petrel.learner.validation import compute_resampled_aurocs, has_both_classes
 from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
@@ -157,8 +157,9 @@ class HeadLearner:
         if table.unmapped_column_problem:
             logger.warning("In the labels, %s.", table.unmapped_column_problem)
         outputs = check_files(self.cache, _list_files(table.paths), len(table.paths))
+        released_cache = self._cache_directory / compute_backbone_digest(self._source)
         is_training, is_validation = self._split.split_rows(
-            table, outputs.image_keys, outputs.is_readable, has_checkpoints=self._heads is not None
+            table, outputs.image_keys, outputs.is_readable, released_cache if self._heads else None
         )
         outputs.log_errors("Ignoring the labels of")
         validation = self._load_private_images(table, is_validation, np.asarray)
@@ -231,11 +232,11 @@ def _list_warnings(
             f"The score omits {format_names(names)}, which lack a positive or a negative "
             "validation image."
         )
-    if len(validation.labels) + 1 < image_count * VALIDATION_SHARE / 4:
+    if shared_ids := set(validation.patient_ids).intersection(training.patient_ids):
         warnings.append(
-            f"Only {len(validation.labels):,} of {image_count:,} private images are held out for "
-            "validation. If the patient IDs have changed, checkpoints were trained on the other "
-            "patients; move the agent's directory aside to split them again."
+            f"{len(shared_ids):,} patients have both training and validation images, because the "
+            "split predates their IDs, so the scores are too high. Move the agent's directory "
+            "aside to split them again."
         )
     return warnings
 

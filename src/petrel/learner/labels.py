@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -66,7 +67,9 @@ def read_label_table(
         table = read_table(path, schema, options, MAX_FILE_SIZE)
         selection = select_columns(table, schema, options, _refuse_missing_path_column)
         known_ids = _pop_patient_ids(selection, PATIENT_NAMES.__contains__)
-        patient_ids = known_ids or _pop_patient_ids(selection, OTHER_PATIENT_NAME.fullmatch)
+        patient_ids = known_ids
+        with suppress(TableError):  # `_describe_unused_columns` then names the candidates.
+            patient_ids = known_ids or _pop_patient_ids(selection, OTHER_PATIENT_NAME.fullmatch)
         if has_classes:
             uncertain_words = [*UNCERTAIN_WORDS, str(UNCERTAIN_LABEL), str(float(UNCERTAIN_LABEL))]
             selection = expand_class_column(selection, findings, uncertain_words)
@@ -127,12 +130,12 @@ def _pop_patient_ids(
             f"the columns {selection.format_labels(columns)} could each identify the patient; "
             "skip all but one with --ignore-column"
         )
-    del selection.names[columns[0]]
     if (is_empty := selection.table.find_empty_cells(columns[0])).any():
         raise TableError(
             f"{selection.table.describe_cell(int(is_empty.argmax()), columns[0])}: the cell is "
             "empty; validation is split by patient, so each row needs a patient"
         )
+    del selection.names[columns[0]]
     return list(selection.table.get_text(columns[0]).to_pylist())
 
 

@@ -11,6 +11,9 @@ BIT_DEPTH_OFFSET, COLOR_TYPE_OFFSET = 24, 25
 GRAY, RGB, GRAY_ALPHA = 0, 2, 4
 COMPRESSED_METADATA_TYPES = (b"iCCP", b"zTXt", b"iTXt")
 """Pillow refuses a file in which one of these exceeds 1 MiB."""
+ORIENTATION_KEYWORDS = (b"exif\0", b"Raw profile type exif\0", b"XML:com.adobe.xmp\0")
+BYTE_SCALE = 257
+"""Converts 8 bits to the whole range of 16."""
 MAX_OVERSHOOT = 1 / 64
 """Scaling to 4,096 instead of 4,095, or resampling, leaves a maximum just above its bit count."""
 
@@ -30,7 +33,12 @@ def split_chunks(content: bytes) -> list[Chunk]:
 
 
 def join_image_chunks(chunks: list[Chunk]) -> bytes:
-    kept_chunks = (chunk for name, chunk in chunks if name not in COMPRESSED_METADATA_TYPES)
+    kept_chunks = (
+        chunk
+        for name, chunk in chunks
+        if name not in COMPRESSED_METADATA_TYPES
+        or bytes(chunk[8:32]).startswith(ORIENTATION_KEYWORDS)
+    )
     return b"".join([SIGNATURE, *kept_chunks])
 
 
@@ -49,6 +57,11 @@ def read_intensities(
     values = _read_samples(image, content)
     maximum = int(values.max() / (1 + MAX_OVERSHOOT))
     bit_count = max(maximum.bit_length(), 8)
+    if content[COLOR_TYPE_OFFSET] != GRAY:  # Cameras and editors use the whole range.
+        has_color = values.ndim == 3 and np.ptp(values, axis=2).any()
+        bit_count = 16 if bit_count > (12 if has_color else 14) else bit_count
+    if values.max() % BYTE_SCALE == 0 and not (values % BYTE_SCALE).any():
+        bit_count = 16
     for name, chunk in chunks:
         if name == b"sBIT" and 8 <= chunk[8] < 16:
             bit_count = chunk[8] if bit_count <= chunk[8] else 16

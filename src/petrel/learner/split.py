@@ -19,7 +19,7 @@ from scipy.sparse.csgraph import connected_components
 
 from petrel.client.images.files import ImageError
 from petrel.files.atomic_writes import replace_atomically
-from petrel.learner.cache import Keys, compute_key
+from petrel.learner.cache import Keys, compute_key, list_cached_paths
 from petrel.learner.labels import LabelTable
 from petrel.learner.recipe import MIN_LABEL_COUNT
 from petrel.learner.validation import select_validation_rows
@@ -45,16 +45,24 @@ class SplitRecord:
                 raise ImageError(f"{path} is damaged ({error}); restore or delete it") from error
 
     def split_rows(
-        self, table: LabelTable, image_keys: Keys, is_readable: Mask, has_checkpoints: bool
+        self, table: LabelTable, image_keys: Keys, is_readable: Mask, released_cache: Path | None
     ) -> tuple[Mask, Mask]:
-        """Return the masks of the training and the validation rows. Raises ImageError."""
-        path_keys = _hash_names(map(os.path.abspath, table.paths))
-        is_lost = ~is_readable & np.isin(path_keys, self._keys["readable_paths"])
-        was_trained = np.isin(image_keys, self._keys["training_images"])
-        if has_checkpoints and not self._exists:  # Release 0.5.0 wrote no record.
-            is_lost = ~np.array(list(map(os.path.exists, table.paths)), np.bool_)
-            was_trained = ~select_validation_rows(table.patient_ids_of_0_5)
-        _check_lost_rows(table, is_lost)
+        """Return the masks of the training and the validation rows. Raises ImageError.
+
+        If checkpoints exist, `released_cache` is the directory in which 0.5.0 cached their model.
+        """
+        known = self._keys
+        if released_cache is not None and not self._exists:  # That release wrote no record.
+            was_selected = select_validation_rows(table.patient_ids_of_0_5)
+            known = known | {
+                "training_images": image_keys[is_readable & ~was_selected],
+                "validation_images": image_keys[is_readable & was_selected],
+                "readable_paths": _hash_paths(list_cached_paths(released_cache)),
+            }
+        path_keys = _hash_paths(table.paths)
+        _check_lost_rows(table, ~is_readable & np.isin(path_keys, known["readable_paths"]))
+        was_trained = np.isin(image_keys, known["training_images"])
+        was_validated = np.isin(image_keys, known["validation_images"]) & ~was_trained
         patient_keys = _hash_names(
             PADDED_NUMBER.sub(r"\1", each.casefold()) for each in table.patient_ids
         )
@@ -64,12 +72,15 @@ class SplitRecord:
             return np.isin(groups, groups[is_selected])
 
         # A new export can give an ID to another patient, so a known image takes precedence.
-        was_validated = np.isin(image_keys, self._keys["validation_images"])
-        has_training_id = np.isin(patient_keys, self._keys["training_patients"])
+        has_training_id = np.isin(patient_keys, known["training_patients"])
         has_training_id |= ~select_validation_rows(table.patient_ids)
         is_training = expand_to_groups(was_trained) | (
             expand_to_groups(has_training_id) & ~expand_to_groups(was_validated)
         )
+        if 2 * (is_training & was_validated).sum() > was_validated.sum():
+            # New patient IDs have joined most of them to training images. The rest could not
+            # reveal a collapse, so they stay, and the learner warns.
+            is_training &= ~was_validated
         is_training, is_validation = is_training & is_readable, ~is_training & is_readable
         self._add_keys(
             training_images=image_keys[is_training],
@@ -94,6 +105,10 @@ class SplitRecord:
             self._is_stored &= len(merged_keys) == len(self._keys[name])
             self._keys[name] = merged_keys
         self._exists = True
+
+
+def _hash_paths(paths: Iterable[str]) -> Keys:
+    return _hash_names(map(os.path.abspath, paths))
 
 
 def _hash_names(names: Iterable[str]) -> Keys:

@@ -34,6 +34,7 @@ from petrel.client.agent.provenance import (
     Provenance,
     TeacherRecord,
     compute_file_digests,
+    drop_linked_files,
     find_damaged_file,
     find_provenance_path,
 )
@@ -54,7 +55,11 @@ GROUP_READABLE_MODE = 0o750
 
 class DamagedCheckpointError(StateError):
     def __init__(self, path: Path) -> None:
-        super().__init__(f"{path} is unreadable, or has another SHA-256 than when it was saved")
+        super().__init__(f"{path} is missing, or has another SHA-256 than when it was saved")
+
+
+class CheckpointReadError(StateError):
+    """It is no evidence of damage, and may end."""
 
 
 class AgentState(Struct, frozen=True):
@@ -155,7 +160,7 @@ class AgentDirectory:
                 f"{self.best_path} differs from {path}, and no digest shows which is intact; "
                 "delete the damaged one"
             )
-        return replace(checkpoint, file_digests=digests or copy_digests)
+        return replace(checkpoint, file_digests=drop_linked_files(path, digests or copy_digests))
 
     def _read_provenance_digests(self) -> dict[str, str]:
         with suppress(OSError, ValueError, msgspec.DecodeError):
@@ -223,7 +228,7 @@ class AgentDirectory:
             path.mkdir()
             save(path)
             sync_tree(path)
-            return compute_file_digests(path)
+            return drop_linked_files(path, compute_file_digests(path))
         except BaseException:
             self._delete_checkpoint(number)
             raise
@@ -246,19 +251,32 @@ class AgentDirectory:
             copy_path.rename(self.get_checkpoint_path(number))
 
     def find_intact_copy(self, checkpoint: Checkpoint) -> Path:
-        """Return the checkpoint's path, or else its copy `best`. Raises DamagedCheckpointError."""
-        path = self.get_checkpoint_path(checkpoint.number)
-        if (name := find_damaged_file(path, checkpoint.file_digests)) is None:
-            return path
-        if self._read_best_number() == checkpoint.number and not self.is_best_damaged(checkpoint):
-            return self.best_path
-        raise DamagedCheckpointError(path / name)
+        """Return the checkpoint's path, or else its copy `best`.
+
+        Raises DamagedCheckpointError if each is damaged, and CheckpointReadError if one may not be.
+        """
+        paths, errors = [self.get_checkpoint_path(checkpoint.number)], list[StateError]()
+        try:
+            paths += [self.best_path] * (self._read_best_number() == checkpoint.number)
+        except OSError as error:
+            errors.append(CheckpointReadError(f"cannot read {self.best_path}: {error}"))
+        for path in paths:
+            try:
+                if (name := find_damaged_file(path, checkpoint.file_digests)) is None:
+                    return path
+                errors.append(DamagedCheckpointError(path / name))
+            except OSError as error:
+                errors.insert(0, CheckpointReadError(f"cannot read {path}: {error}"))
+        raise errors[0]
 
     def is_best_damaged(self, checkpoint: Checkpoint) -> bool:
-        """Whether `best` was copied from the checkpoint, and no longer has its files."""
-        return self._read_best_number() == checkpoint.number and bool(
-            find_damaged_file(self.best_path, checkpoint.file_digests)
-        )
+        """Whether `best` was copied from the checkpoint, and has a changed or unreadable file."""
+        if self._read_best_number() != checkpoint.number:
+            return False
+        try:
+            return find_damaged_file(self.best_path, checkpoint.file_digests) is not None
+        except OSError:
+            return True
 
     def delete_descendants(self, lineage: Lineage, last_number: int) -> None:
         """Delete the checkpoints after `last_number`, also in `best`. It needs no disk space."""

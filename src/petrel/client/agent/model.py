@@ -11,7 +11,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from petrel.client.agent.directory import AgentDirectory, DamagedCheckpointError
+from petrel.client.agent.directory import (
+    AgentDirectory,
+    CheckpointReadError,
+    DamagedCheckpointError,
+)
 from petrel.client.agent.learner import (
     DetailedEvaluation,
     Evaluation,
@@ -63,7 +67,7 @@ class CheckpointedModel:
 
         An unusable earlier checkpoint keeps its score, and is not the best. The gain needs the
         initial checkpoint's score, so its failure is raised if another's score has changed,
-        unless it is damaged: no retry would repair it.
+        unless it is damaged: no retry would repair it. So is a read error of the best one.
         """
         if not lineage.checkpoints:
             return self._save_checkpoint(lineage, None)
@@ -76,6 +80,9 @@ class CheckpointedModel:
             except LearnerError as error:
                 self._failure_counts[checkpoint.number] += 1
                 is_needed = checkpoint == lineage.checkpoints[0] and has_changed
+                is_needed |= checkpoint == lineage.best and isinstance(
+                    error.__cause__, CheckpointReadError
+                )
                 should_retry = is_needed or self._failure_counts[checkpoint.number] == 1
                 if checkpoint == lineage.latest or (should_retry and not _is_damage(error)):
                     raise
@@ -106,6 +113,8 @@ class CheckpointedModel:
             error: Exception | None = None
             try:
                 self._directory.find_intact_copy(best)
+            except CheckpointReadError:
+                break  # `repair_copies` reports it.
             except DamagedCheckpointError as damage:
                 error = damage
             if error is None and best != initial and self._find_load_error(best):

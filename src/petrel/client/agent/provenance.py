@@ -89,14 +89,20 @@ def compute_file_digests(directory: Path) -> dict[str, str]:
 
 
 def find_damaged_file(directory: Path, expected_digests: dict[str, str]) -> str | None:
-    """Return a file that is missing, unreadable or changed. Added files are not read."""
+    """Return a file that is missing or changed. Added files are not read. Raises OSError."""
     names = {_encode_name(name): name for name in list_model_files(directory)}
     for name, digest in expected_digests.items():
-        with suppress(OSError):
-            if name in names and _hash_file(directory / names[name]) == digest:
+        with suppress(FileNotFoundError, IsADirectoryError, NotADirectoryError):
+            if _hash_file(directory / names.get(name, name)) == digest:
                 continue
         return name
     return None
+
+
+def drop_linked_files(directory: Path, digests: dict[str, str]) -> dict[str, str]:
+    """The target of a symbolic link belongs to the site, which may change it."""
+    root = directory.resolve()
+    return {name: each for name, each in digests.items() if (root / name).resolve() == root / name}
 
 
 def _hash_file(path: Path) -> str:
