@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import json
 import sys
 import threading
 from contextlib import ExitStack
@@ -32,6 +33,7 @@ from tests.admin.operator_support import (
 from tests.agent.test_agents import AgentSite, wait_for_uploads
 from tests.client.interceptor import Interceptor
 from tests.client.network import SiteShell, wait_for_process
+from tests.expected_failures import expect_failure
 from tests.learner import inputs
 from tests.server.raw_http import RawConnection
 
@@ -240,13 +242,25 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
     assert run_json_command(credentials, "upload", path)["proxy_set"] == receipt.proxy_set
 
 
-def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(tmp_path, cleanup):
+@pytest.mark.parametrize(
+    "has_digest",
+    [
+        True,
+        pytest.param(False, marks=expect_failure("release 0.5.0 recorded only the part's rows")),
+    ],
+)
+def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(
+    tmp_path, cleanup, has_digest
+):
     network = start_network(tmp_path, cleanup, 1)
     client = cleanup.enter_context(network.create_client(VOTER_COUNT))
     whole_set = client.get_proxy_set()
     first_scores = create_scores(whole_set.image_ids, 0)
     with pytest.raises(SystemExit):
         client.upload_predictions(first_scores, on_receipt=sys.exit)
+    if not has_digest:
+        [path] = client.state.list_upload_paths(None)
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"source_sha256": None}))
     network.publish_round()
 
     rows, scores = whole_set.get_row_indices(client.get_round_image_ids()), first_scores.copy()

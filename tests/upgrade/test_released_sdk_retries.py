@@ -8,6 +8,7 @@ import pytest
 from tests.client.interceptor import Exchange, Interceptor
 from tests.client.network import SiteShell, wait_for_process
 from tests.client.ordered_network import drop_receipt, start_ordered_network
+from tests.expected_failures import expect_failure
 from tests.upgrade.released_cluster import ReleasedCluster, create_predictions, select_formats
 from tests.upgrade.test_site_directories import publish_round, run_release
 
@@ -53,3 +54,25 @@ def test_upload_after_a_restore_is_refused_with_the_upgrade_step(tmp_path, relea
         result = wait_for_process(shell.start(release.python, "-m", "petrel", *upload))
         assert result.returncode == 1 and "Upgrade the Petrel SDK" in result.stderr
         assert shell.run_petrel(*upload, "--proxy-set-id", proxy_set.id).returncode == 0
+
+
+@select_formats(4)
+@expect_failure("a node cannot tell the downloads of the 0.4.0 SDK from those of later ones")
+def test_download_keeps_its_order_after_a_restore_and_a_repeated_enrolment(tmp_path, release):
+    def download_teacher():
+        command = release.python, "-m", "petrel", "download", "--output=teacher.npy"
+        return wait_for_process(shell.start(*command))
+
+    with start_ordered_network(tmp_path) as ordered:
+        ordered.network.publish_round()
+        backup = ordered.create_backup()
+        shell = SiteShell(tmp_path, site := ordered.add_site())
+        download_teacher().check_returncode()
+        expected = np.load(tmp_path / "teacher.npy")
+        ordered.restore_backup(backup)
+        ordered.update_proxy_set()
+        ordered.abandon_round()
+        ordered.operator.add_sites([site.name], tokens=[site.token])
+        ordered.network.publish_round()
+        download_teacher()
+        assert np.corrcoef(np.load(tmp_path / "teacher.npy").flat, expected.flat)[0, 1] > 0.5
