@@ -18,6 +18,8 @@ Screening exists to show that `round.min_uploads` uploads are honest. Once the u
 - Every missing site may be faulty. Otherwise faulty sites could hold it open by withholding a class or by causing a dispute.
 - The missing sites could not complete a quorum, even if all of them uploaded.
 
+The first version of the fix took the largest roster's budget for that of the network. A model that tested it then closed a round with 46 honest and 30 empty uploads, at a minimum of 62, and held another open with 15 silent sites of 100. Both counts are of all sites, so they now use the budget of all sites.
+
 The last two publish a version that withholds the round's labels, as a complete round with those votes would.
 
 | Option | Outcome |
@@ -33,4 +35,4 @@ An unlucky round takes one more window.
 
 ## Test
 
-`test_sample_on_which_no_sites_agree_holds_no_round_open` and `test_missing_sites_that_may_be_faulty_get_one_more_window` in `tests/admin/test_close_forecast.py`.
+`test_sample_on_which_no_sites_agree_holds_no_round_open`, `test_counts_of_all_sites_use_the_fault_budget_of_all_sites` and `test_missing_sites_that_may_be_faulty_get_one_more_window` in `tests/admin/test_close_forecast.py`.

@@ -21,9 +21,9 @@ SITE_COUNT, FAULT_BUDGET, IMAGE_COUNT, WINDOW_SECONDS = 20, 3, 1000, 2
 
 
 class Network:
-    def __init__(self, cluster):
+    def __init__(self, cluster, site_count=SITE_COUNT, rosters=None):
         self.cluster, self.operator = cluster, cluster.operator
-        self.sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
+        self.sites = cluster.add_sites([f"site-{index}" for index in range(site_count)], rosters)
 
     def upload_votes(self, votes, site_indices):
         """The pause keeps the deadline from closing the round between two uploads."""
@@ -107,3 +107,17 @@ def test_sample_on_which_no_sites_agree_holds_no_round_open(tmp_path, image_frac
         network.operator.resume_rounds()
         assert wait_for_coverage(network, number) == [0 if is_whole else coverage]
         assert network.publish_votes(expit(signal + noise), site_indices) == [coverage]
+
+
+def test_counts_of_all_sites_use_the_fault_budget_of_all_sites(tmp_path):
+    """Of 40 sites, 6 may be faulty, but only 4 of a roster. Five of 29 uploads are empty."""
+    generator, rosters = np.random.default_rng(0), [[f"finding-0{i % 4}"] for i in range(40)]
+    signal = generator.normal(-2, 2, (IMAGE_COUNT, 4))
+    votes = expit(signal + generator.normal(0, 0.3, (len(rosters), IMAGE_COUNT, 4)))
+    votes[:5] = np.nan
+    with start_cluster(tmp_path, 4, {"round.min_uploads": 25}) as cluster:
+        network = Network(cluster, len(rosters), rosters)
+        number = network.upload_votes(votes, range(29))
+        network.operator.resume_rounds()
+        wait_past_deadline(network, number)
+        network.publish_votes(votes, [29])

@@ -129,6 +129,8 @@ class _Voters:
     """The sites on the roster that are not suspended."""
     missing_counts: list[int]
     missing_site_count: int
+    network_fault_budget: int
+    """Of all enrolled sites, whereas `fault_budgets` are those of the rosters."""
     screenings: dict[int, FindingScreening] = field(default_factory=dict)
 
 
@@ -216,8 +218,8 @@ class Screener:
             < self._planner.rule.compute_default_min_uploads(site_count, settings),
             frozenset(findings[i] for i, each in voters.screenings.items() if is_at_risk(i, each)),
             loses_all_labels,
-            len(voters.site_indices) - max(voters.fault_budgets) >= voters.min_uploads,
-            voters.missing_site_count <= max(voters.fault_budgets) or not may_gain_labels,
+            len(voters.site_indices) - voters.network_fault_budget >= voters.min_uploads,
+            voters.missing_site_count <= voters.network_fault_budget or not may_gain_labels,
         )
 
     async def _screen_findings(self, snapshot: Snapshot, round_: Round, count: int) -> _Voters:
@@ -269,6 +271,8 @@ class Screener:
         site_indices = sorted(rows.keys() & {upload.site_index for upload in saved.values()})
         sites = get_enrolled_sites(snapshot, round_.number)
         missing_names = get_expected_sites(snapshot, round_.number) - saved.keys()
+        everyone = np.ones((len(rosters), 1), np.bool_)
+        [network_budget] = await run_on_cpu(rule.compute_fault_budgets, everyone, settings)
         return _Voters(
             site_indices,
             rosters[[rows[index] for index in site_indices]],
@@ -277,4 +281,5 @@ class Screener:
             rosters[list(rows.values())].sum(axis=0).tolist(),
             rosters[[rows[sites[name].index] for name in missing_names]].sum(axis=0).tolist(),
             len(missing_names),
+            network_budget,
         )
