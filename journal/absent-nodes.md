@@ -50,5 +50,5 @@ The model has one node list, so rule 4 has only an argument and a unit test. Fiv
 ## Costs
 
 - The exclusion interrupts service once. In one run with the real timers, six nodes in three regions 70 ms apart served the fault suite's load on three shared cores, and one region was killed. Its nodes were absent after 96 s, and no node answered for 3.7 s. After a power cut the other four were ready in 6.4 s, and the region was ready 17.6 s after its start, because its members are replaced one at a time. The exclusion does not wait for a quiet moment, and is not measured on 27 nodes or with a large database.
-- It restarts a bare quorum. If one of those logs has damage that only a start reveals, the cluster stops then instead of at its next restart. That is more than f faults. A node without free space for a start is no witness.
+- It restarted a bare quorum, until [a slow node prolonged that](bugs/exclusion-waits-for-slowest-node.md). If one of those logs has damage that only a start reveals, the cluster stops then instead of at its next restart. That is more than f faults. A node without free space for a start is no witness.
 - **Divergence is detected less eagerly.** A declared leader with uncommitted writes returned as diverged, although nothing was lost. etcd does not sync the commit index, so such a log equals one whose last write was committed. Those writes now count only if a quorum had no current disk. If declared nodes and undetected old disks exceed f, a loss of the last writes alone raises no alert on the node; an earlier commit still does, and so does a site that presents its receipt.

@@ -27,9 +27,12 @@ The elected log may end below the timeline's base, which is the highest log. The
 | Slow node | Load | Members started | Outage |
 |---|---|---|---|
 | 0, which coordinated, in the first version | None | All four | 3.9 s |
-| 1 | 20 uploads a second | The other three | 4.4 s |
+| 1, in the second version | 20 uploads a second | The other three | 4.4 s |
+| 0, which coordinated | None | All four | 2.4 s |
+| 0, slow from about 15 s earlier | None | All four | 2.6 s |
+| 1 | None | The other three | 3.1 s |
 
-The changes were not measured separately, and 27 machines were not measured again.
+Each row is one run. `petrel upload` took 2 to 7 s. The changes were not measured separately, and 27 machines were not measured again.
 
 **Cost.** A skipped node serves nothing until it has restarted its member.
 
