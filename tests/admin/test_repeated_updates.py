@@ -1,5 +1,7 @@
 """Proxy-set updates that are repeated or undone after a restore or a rollback."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +11,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.recovery.lost_changes import describe_withdrawn_images
 from tests.admin.disk_copies import copy_disks, roll_back_disks
-from tests.admin.operator_support import run_command
+from tests.admin.operator_support import run_command, wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_changes import CONFIRM, abandon_open_round
@@ -22,8 +24,8 @@ ADDED_IDS = [f"image-{index:07d}" for index in range(1000, 1010)]
 
 
 @pytest.fixture
-def network(tmp_path):
-    with start_small_network(tmp_path, 1) as network:
+def network(tmp_path, request):
+    with start_small_network(tmp_path, 1, getattr(request, "param", None)) as network:
         set_labels(network, len(OLD_IDS), 200)
         network.publish_round()
         yield network
@@ -143,8 +145,12 @@ def test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array(net
     assert "--proxy-set-id" in run_command(tmp_path / "late.toml", *arguments, exit_code=1)
 
 
-def test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement(network):
-    run_operator_command(network, "round", "pause")
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement(
+    network, is_paused
+):
+    if is_paused:
+        run_operator_command(network, "round", "pause")
     update_proxy_set(network, OLD_IDS[100:])
     copy_disks(network.cluster)
     update_proxy_set(network, OLD_IDS)
@@ -161,3 +167,49 @@ def test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledg
     run_operator_command(network, *CONFIRM)
     network.publish_round()
     assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS)
+
+
+def report_rollback(network):
+    """Return the disks to their copies, and present the latest version."""
+    lost = network.operator.list_teachers(1)[0]
+    roll_back_disks(network.cluster)
+    with pytest.raises(ProblemError, match="history_forked"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_update_between_a_rollback_and_its_acknowledgement_needs_no_confirmation(
+    network, is_undone
+):
+    if is_undone:
+        update_proxy_set(network, OLD_IDS[100:])
+    copy_disks(network.cluster)
+    expected_ids = OLD_IDS if is_undone else OLD_IDS[100:]
+    update_proxy_set(network, expected_ids)
+    network.publish_round()
+    report_rollback(network)
+
+    update_proxy_set(network, expected_ids)
+    run_operator_command(network, "teacher", "acknowledge-fork")
+
+    assert network.operator.get_status().pause is None
+    assert network.operator.get_proxy_set().image_count == len(expected_ids)
+
+
+@pytest.mark.parametrize("network", [{"round.period_seconds": 0}], indirect=True)
+def test_round_with_a_pending_update_stays_open_during_a_fork(network):
+    network.upload_round()
+    update_proxy_set(network, OLD_IDS[100:])
+    copy_disks(network.cluster)
+    update_proxy_set(network, OLD_IDS)
+    network.close_round(2)
+    report_rollback(network)
+
+    network.operator.revoke_sites(["absent"])  # Every remaining site has a receipt.
+    time.sleep(2)
+
+    assert network.operator.get_current_round().round == 2
+    update_proxy_set(network, OLD_IDS)
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    wait_until(lambda: network.operator.get_round(2).teacher_version)
+    assert network.operator.get_proxy_set().image_count == len(OLD_IDS)

@@ -121,8 +121,9 @@ def record_lost_document(
         next_round = high_water_marks.skip_numbers(last_used_round, fork.detected_at) + 1
         transaction.require_unchanged(records.ROUNDS, round_.number)
         if not has_receipts(transaction, round_):
-            is_paused = transaction.get(records.PAUSE) is not None
-            replace_rounds(transaction, [round_], next_round, is_paused, rule, fork.detected_at)
+            replace_rounds(
+                transaction, [round_], next_round, rule, fork.detected_at, keeps_updates=True
+            )
     return False
 
 

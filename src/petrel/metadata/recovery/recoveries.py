@@ -5,7 +5,7 @@ from datetime import datetime
 
 from msgspec.structs import asdict, replace
 
-from petrel.etcd.transaction import Transaction
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.cluster.membership import get_membership
@@ -23,7 +23,7 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Retraction
 from petrel.protocol.operator.access import KeyGeneration
 from petrel.protocol.operator.rounds import Pause
-from petrel.protocol.recovery.forks import ForkReport, LostHistory
+from petrel.protocol.recovery.forks import Fork, ForkReport, LostHistory
 from petrel.protocol.recovery.privacy_events import PrivacyEvent
 
 HISTORY_ID_BYTES = 16
@@ -46,7 +46,7 @@ def begin_recovery(
     transaction.delete(records.FORK, "")
     is_paused = (pause or transaction.get(records.PAUSE)) is not None
     replace_rounds(
-        transaction, abandoned_rounds, lost.last_round + 1, is_paused, rule, now, membership
+        transaction, abandoned_rounds, lost.last_round + 1, rule, now, is_paused, membership
     )
     if pause is not None:
         transaction.put(records.PAUSE, "", pause)
@@ -56,12 +56,15 @@ def replace_rounds(
     transaction: Transaction,
     rounds: list[Round],
     next_number: int,
-    is_paused: bool,
     rule: RoundRule,
     now: datetime,
+    keeps_updates: bool,
     membership: Membership | None = None,
 ) -> None:
-    """Abandon the unfinished of `rounds`. If they include the newest, open round `next_number`."""
+    """Abandon the unfinished of `rounds`. If they include the newest, open round `next_number`.
+
+    With `keeps_updates`, pending updates of the proxy set stay pending.
+    """
     snapshot = transaction.snapshot
     for round_ in rounds:
         if not round_.is_finished:
@@ -71,7 +74,7 @@ def replace_rounds(
         transaction.require_unchanged(records.MEMBERSHIP)
         settings, membership = get_settings(snapshot), membership or get_membership(snapshot)
         opened = create_round(transaction, next_number, settings, membership, rule, now)
-        if is_paused:
+        if keeps_updates:
             keep_updates_pending(transaction, newest, opened)
 
 
@@ -118,7 +121,8 @@ def acknowledge_fork(
         transaction, replace(fork, is_confirmed=True, detected_at=now), lost, archived_retractions
     )
     cause = lost_changes.describe_lost_proxy_set(snapshot, fork.manifest)
-    if transaction.get(records.PAUSE) and (newest := get_newest_round(snapshot)) in abandoned:
+    may_be_undone = transaction.get(records.PAUSE) or not _has_update_after(snapshot, fork)
+    if may_be_undone and (newest := get_newest_round(snapshot)) in abandoned:
         cause = cause or lost_changes.describe_withdrawn_images(snapshot, newest)
     cause = cause or lost_changes.describe_outdated_round(snapshot, kept)
     pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
@@ -127,6 +131,14 @@ def acknowledge_fork(
     if generation:
         details["public_key"] = generation.signing_key.public_key
     record_action(transaction, now, actor, "fork.acknowledge", history_id=history_id, **details)
+
+
+def _has_update_after(snapshot: Snapshot, fork: Fork) -> bool:
+    """Whether an operator has chosen the newest proxy set since `fork` was detected."""
+    return any(
+        entry.action == "proxy-set.update" and entry.time > fork.detected_at
+        for entry in snapshot.get_all(records.AUDIT_LOG).values()
+    )
 
 
 def _add_generation(

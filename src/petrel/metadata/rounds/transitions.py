@@ -170,6 +170,9 @@ def _is_close_due(
 ) -> bool:
     if not has_min_uploads(snapshot, round_, rule) or snapshot.get(records.PAUSE) is not None:
         return False
+    has_pending_update = round_.proxy_set_number < snapshot.count_records(records.PROXY_SETS) - 1
+    if has_pending_update and snapshot.get(records.FORK) is not None:
+        return False  # The next round would apply an update that the lost history may have undone.
     is_screened = has_screened_uploads(snapshot, round_, get_min_uploads(snapshot, round_, rule))
     if has_all_receipts(snapshot, round_.number):
         # With no upload left to add, failed screening must not hold the round open for ever.
