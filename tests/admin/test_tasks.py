@@ -131,6 +131,17 @@ def test_token_cannot_add_enrol_in_or_close_a_task(networks):
                 change()
 
 
+def test_enrolment_refuses_other_findings_for_an_enrolled_site(networks):
+    default, chest = networks
+    command = ["task", "enrol", "chest", "site-0"]
+    finding = chest.operator.get_proxy_set().findings[0]
+
+    output = run_operator_command(default, *command, "--finding", finding, exit_code=1)
+
+    assert "site approve --task chest" in output
+    run_operator_command(default, *command)
+
+
 def test_openapi_document_has_the_paths_of_a_task(networks):
     with RawConnection(networks[0].credentials[0]) as connection:
         paths = connection.send_request("GET /openapi.json?task=chest")[2]["paths"]

@@ -130,7 +130,8 @@ def enrol_existing_sites(
 ) -> None:
     """Enrol sites of other tasks from the open round. A site that the task has is unchanged.
 
-    A site that is download-only in all its tasks is so in this one too.
+    A site that is download-only in all its tasks is so in this one too. Raises CONFLICT if
+    `request.findings` differs from the roster of a site that the task has.
     """
     snapshot, other_views = transaction.snapshot, _list_other_tasks(transaction)
     first_round, site_count = (
@@ -139,7 +140,14 @@ def enrol_existing_sites(
     )
     roster, added_names = _parse_roster(snapshot, request.findings, findings), list[str]()
     for name in dict.fromkeys(request.names):
-        if transaction.get(records.SITES, name):
+        if site := transaction.get(records.SITES, name):
+            _check_not_revoked(name, site)
+            if roster is not None and site.roster != roster and not site.is_download_only:
+                raise _create_conflict(
+                    name,
+                    "is already enrolled with other findings; use "
+                    f"`petrel site approve --task {snapshot.task}`",
+                )
             continue
         enrolments = [s for view in other_views if (s := view.snapshot.get(records.SITES, name))]
         if not enrolments:
