@@ -66,3 +66,34 @@ def test_accepted_sets_become_the_scored_ones(tmp_path, release):
         cluster.run_command(sys.executable, None, *arguments)
         cluster.start_nodes(sys.executable)
         assert list_set_ids() == expected
+
+
+@select_formats(4)
+def test_backups_after_an_upgrade_keep_the_last_one_of_the_release(tmp_path, release):
+    backup_path = tmp_path / "backup"
+    with ReleasedCluster(tmp_path, release, node_count=1) as cluster:
+        cluster.upload_sites(1)
+        cluster.end_round(1, "close")
+        cluster.wait_for_labels(1)
+        expected = cluster.get_body(0, "/v1/teachers/1/labels.npy")
+        cluster.run_operator_command(release.python, "backup", "create", backup_path)
+        cluster.upgrade_nodes()
+        cluster.upload_sites(2)
+        cluster.end_round(2, "close")
+        cluster.wait_for_labels(2)
+        cluster.run_operator_command(sys.executable, "teacher", "prune", "--keep=1")
+        for _ in range(2):
+            cluster.run_operator_command(sys.executable, "backup", "create", backup_path)
+        cluster.stop_nodes()
+        shutil.rmtree(cluster.get_data_directory(0))
+        for path in tmp_path.rglob("data-stamp"):
+            path.unlink()
+
+        shutil.copy(backup_path / "previous-release.json", backup_path / "index.json")
+        cluster.run_command(release.python, None, "backup", "verify", backup_path)
+        arguments = ("backup", "restore", backup_path, cluster.directory)
+        cluster.run_command(release.python, None, *arguments)
+        cluster.start_nodes(release.python)
+        cluster.wait_until_ready()
+
+        assert cluster.get_body(0, "/v1/teachers/1/labels.npy") == expected

@@ -4,6 +4,7 @@
     files/        the files that it names; each name ends with the file's SHA-256
     copies/       a second copy of the index, and of the few files that many others depend on
     checks.json   when each file was last hashed; a restore does not need it
+    previous-release.json   the last index of the release before an upgrade; its files are kept
 
 Invariant: the index is replaced only after all its files are synced, and files are deleted only
 after both copies of the index are replaced. So an interruption leaves the previous backup whole.
@@ -41,6 +42,7 @@ INDEX_FILE = "index.json"
 FILES_DIRECTORY = "files"
 COPIES_DIRECTORY = "copies"
 CHECKS_FILE = "checks.json"
+PREVIOUS_RELEASE_FILE = "previous-release.json"
 INDEX_KEYS = (INDEX_FILE, f"{COPIES_DIRECTORY}/{INDEX_FILE}")
 FILE_SYSTEM_ENTRIES = ("lost+found", "@eaDir", "#recycle", ".snapshot", ".zfs", ".DS_Store")
 """File systems and file servers create these in otherwise empty directories."""
@@ -161,6 +163,9 @@ class BackupDirectory:
                 index = self._fetch_index(transport)
                 damaged_names = previous_names - checks.keys()
                 index, byte_count = self._copy_files(transport, index, checks, on_progress)
+                if previous and previous.release != index.release:
+                    # That release may be unable to restore the new index.
+                    self._write_index(PREVIOUS_RELEASE_FILE, previous)
                 self._commit_index(index, checks)
                 deletion_errors = self._delete_superseded_files(index, {*files, *checks}, {*copies})
         # The backup is complete even if the cluster does not record it.
@@ -262,18 +267,28 @@ class BackupDirectory:
             for key in self._list_keys(name)[1:]:
                 if not self._is_intact(key):
                     self.storage.write_file(key, self.read_file(name))
-        document = msgspec.json.encode(index)
-        digest = hashlib.sha256(document).hexdigest().encode()
         for key in INDEX_KEYS:
-            self.storage.write_file(key, b"%s\n%s\n" % (document, digest))
+            self._write_index(key, index)
         kept_checks = {name: checks[name] for name in index.files}
         self.storage.write_file(CHECKS_FILE, msgspec.json.encode(kept_checks))
+
+    def _write_index(self, key: str, index: BackupIndex) -> None:
+        document = msgspec.json.encode(index)
+        digest = hashlib.sha256(document).hexdigest().encode()
+        self.storage.write_file(key, b"%s\n%s\n" % (document, digest))
 
     def _delete_superseded_files(
         self, index: BackupIndex, file_names: set[str], copy_names: set[str]
     ) -> list[str]:
         """Return the error messages. A lost file stays, since its read error may be transient."""
         kept_names, errors = {*index.files, *index.lost_files}, []
+        if earlier := self._read_index_copy(PREVIOUS_RELEASE_FILE):
+            kept_names.update(earlier.files)
+        elif self.storage.get_status(PREVIOUS_RELEASE_FILE):
+            location = self.storage.get_location(PREVIOUS_RELEASE_FILE)
+            return [
+                f"{location} is unreadable, so its files are unknown; delete it if it is unused"
+            ]
         for directory, names in ((FILES_DIRECTORY, file_names), (COPIES_DIRECTORY, copy_names)):
             for name in sorted(names - kept_names):
                 try:

@@ -22,6 +22,7 @@ class BackupIndex(Struct, frozen=True):
 
     `lost_files` were missing or damaged in the backup from which the cluster was restored.
     `task_versions` has the latest version of each task other than the default one.
+    `release` is that of the node which created the index; empty up to release 0.5.0.
     """
 
     format_version: Literal[1]
@@ -33,6 +34,7 @@ class BackupIndex(Struct, frozen=True):
     sealed_metadata: bytes
     lost_files: list[FileName] = []
     task_versions: dict[str, SignedVersion] = {}
+    release: str = ""
 
 
 class BackupCompletion(Struct, frozen=True):

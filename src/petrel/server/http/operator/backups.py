@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from importlib.metadata import version
 from itertools import chain, zip_longest
 
 from aiohttp import web
@@ -58,6 +59,7 @@ class BackupHandlers:
         assert cluster is not None
         return BackupIndex(
             format_version=1,
+            release=version("petrel-distill"),
             cluster_id=cluster.cluster_id,
             created_at=now,
             latest_version=latest.manifest.version if latest else None,
