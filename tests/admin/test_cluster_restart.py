@@ -6,9 +6,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 
+import numpy as np
 import pytest
 
 from petrel.protocol.operator.nodes import RestartRequest
+from petrel.protocol.upload_body import build_array_body
 from tests.admin.operator_support import (
     create_predictions,
     invoke_command,
@@ -113,3 +115,13 @@ def test_restart_fails_no_upload_of_the_sdk(tmp_path):
             with network.create_client(index) as client:
                 for receipt in receipts[index :: len(SITE_INDICES)]:
                     assert client.get_receipt(receipt.round).sha256 == receipt.sha256
+
+
+def test_restart_does_not_wait_for_a_refused_upload(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        body = build_array_body(np.full(SHAPE, 3, np.float16))
+        headers = {"Idempotency-Key": "refused", "Petrel-Proxy-Set": network.first_set_id}
+        with RawConnection(network.credentials[0]) as connection:
+            assert connection.send_request("PUT /v1/rounds/1/upload", headers, body)[0] == 422
+
+        run_command(network.cluster.admin_credentials_path, "cluster", "restart", "--wait", 60)

@@ -6,7 +6,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.cluster.task_views import list_task_snapshots
-from petrel.metadata.rounds.queries import get_newest_round, list_backlog
+from petrel.metadata.rounds.queries import get_newest_round, has_live_attempts, list_backlog
 from petrel.metadata.teachers.publication import get_latest_teacher
 
 
@@ -25,7 +25,7 @@ def describe_activity(snapshot: Snapshot, requested_at: datetime) -> str | None:
             closed_at = backlog[0].closed_at
             if not (has_published and closed_at and closed_at <= published_at):
                 return f"round {backlog[0].number} of the task {view.task} awaits publication"
-        if view.count_records(records.ATTEMPTS.select_round(number)) and not has_published:
+        if has_live_attempts(view, number) and not has_published:
             return f"sites are uploading to round {number} of the task {view.task}"
     return None
 

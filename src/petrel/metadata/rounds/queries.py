@@ -45,8 +45,13 @@ def list_backlog(snapshot: Snapshot) -> list[Round]:
 def has_upload_activity(snapshot: Snapshot) -> bool:
     """Whether the newest round has a live attempt or a saved upload."""
     number = get_newest_round(snapshot).number
-    tables = (records.ATTEMPTS.select_round(number), records.UPLOADS.select_round(number))
-    return bool(snapshot.count_records(tables[0]) or snapshot.count_records(tables[1]))
+    upload_count = snapshot.count_records(records.UPLOADS.select_round(number))
+    return upload_count > 0 or has_live_attempts(snapshot, number)
+
+
+def has_live_attempts(snapshot: Snapshot, round_number: int) -> bool:
+    """A site whose attempts were all aborted keeps a record with an empty list."""
+    return any(snapshot.get_all(records.ATTEMPTS.select_round(round_number)).values())
 
 
 def get_settings(snapshot: Snapshot) -> Settings:
