@@ -233,6 +233,23 @@ def test_gateway_clock_dates_no_receipt(cluster):
     assert abs(receipt.saved_at - datetime.now(UTC)) < timedelta(minutes=10)
 
 
+@pytest.mark.parametrize("wrong_index", [0, 1])
+def test_slow_one_of_two_clocks_moves_no_window_after_a_restart(tmp_path, wrong_index):
+    with FaultyCluster(tmp_path, 2, {"round.window_seconds": 7200}) as cluster:
+        opens_at = cluster.operator.get_current_round().opens_at
+        cluster.set_clock_offset(wrong_index, -1800)
+
+        cluster.kill_node(0)
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+
+        # The coordinator extends the deadline for the outage, or plans the window again.
+        deadline = opens_at + timedelta(seconds=7200)
+        wait_until(lambda: cluster.operator.get_current_round().deadline != deadline)
+        current = cluster.operator.get_current_round()
+        assert current.opens_at == opens_at and current.deadline > deadline
+
+
 def test_clock_jump_of_a_single_node_closes_no_round(tmp_path):
     with FaultyCluster(tmp_path, 1, {"round.min_uploads": MIN_UPLOADS}) as cluster:
         cluster.enrol_sites(6)

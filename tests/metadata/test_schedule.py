@@ -130,6 +130,14 @@ def test_one_clock_never_moves_the_agreed_time(report_count):
         assert select_clock_offset(reports, previous=None) <= 0.1
 
 
+@pytest.mark.parametrize("previous", [None, -1800])
+def test_one_of_two_clocks_that_precedes_the_newest_round_is_ignored(previous):
+    reports = [receive_report(-1800), receive_report(0)]
+    assert select_clock_offset(reports, previous, min_offset=-60) == 0
+    assert select_clock_offset(reports, previous, min_offset=60) == -1800
+    assert select_clock_offset([receive_report(0), receive_report(1800)], None, -60) == 0
+
+
 def test_restart_of_a_minority_is_no_outage():
     reports = [receive_report(0, 1, 999), receive_report(0, 500, 7), receive_report(0, None)]
     observation = merge_reports(reports, frozenset(), 0, None, 0)

@@ -3,13 +3,14 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 from petrel.etcd.store import READ_TIMEOUT_SECONDS
-from petrel.metadata.rounds.schedule import ARRIVAL_GRACE, RETRY_TIME, Observation
+from petrel.metadata.records import Round
+from petrel.metadata.rounds.schedule import ARRIVAL_GRACE, CLOCK_TOLERANCE, RETRY_TIME, Observation
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
@@ -45,8 +46,10 @@ class ScheduleMonitor:
         is_serving: Callable[[], bool],
         get_stall_seconds: Callable[[], float] = lambda: 0,
         report_outage: Callable[[float], None] = lambda _: None,
+        list_rounds: Callable[[], Sequence[Round]] = lambda: (),
     ) -> None:
         """`report_outage` takes the monotonic start of this node's outage, once that has ended."""
+        self._list_rounds = list_rounds
         self._report_outage = report_outage
         self._peers = peers
         self._measure_activity = measure_activity
@@ -103,13 +106,21 @@ class ScheduleMonitor:
         await calls.wait_for_all(LATE_REPORT_SECONDS)
         self._reports, self._polled_at = dict(calls.results), started_at
         previous = self._clock_offset
-        self._clock_offset = select_clock_offset(self._reports.values(), previous)
+        self._clock_offset = select_clock_offset(
+            self._reports.values(), previous, self._get_min_clock_offset()
+        )
         self._fork_clock_offset = select_clock_offset(
             self._reports.values(), self._fork_clock_offset
         )
         if previous is not None and abs(self._clock_offset - previous) > MIN_OUTAGE_SECONDS:
             self._clock_jumped_at = started_at
         return self._merge_reports(started_at)
+
+    def _get_min_clock_offset(self) -> float:
+        """The newest round opened on the agreed clock. The mirror has none until it is loaded."""
+        if not (rounds := self._list_rounds()):
+            return -math.inf
+        return (rounds[-1].opened_at - CLOCK_TOLERANCE).timestamp() - time.monotonic()
 
     def _merge_reports(self, now: float) -> Observation:
         assert self._clock_offset is not None

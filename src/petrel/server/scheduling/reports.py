@@ -1,5 +1,6 @@
 """A node's report for the schedule, and the merging of reports. Times are passed in."""
 
+import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -60,15 +61,19 @@ class RecentMaximum:
         return {second: value for second, value in self._maxima.items() if second >= first_second}
 
 
-def select_clock_offset(reports: Iterable[ReceivedReport], previous: float | None) -> float:
+def select_clock_offset(
+    reports: Iterable[ReceivedReport], previous: float | None, min_offset: float = -math.inf
+) -> float:
     """Return the median of (a node's wall clock - the receiver's monotonic clock).
 
     With an even number of reports, the median nearest to `previous` is chosen, so that one of
-    two clocks cannot move the result.
+    two clocks cannot move the result. Without `previous`, it is the lower one. A choice below
+    `min_offset` precedes a time that the nodes have agreed on, so the higher median replaces it.
     """
     offsets = [entry.report.unix_time - entry.received_at for entry in reports]
     low, high = median_low(offsets), median_high(offsets)
-    return low if previous is None else min(max(previous, low), high)
+    offset = low if previous is None else min(max(previous, low), high)
+    return high if offset < min_offset <= high else offset
 
 
 def merge_reports(

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from datetime import datetime
 
-from petrel.metadata.rounds.queries import is_backlog_full
+from petrel.metadata.rounds.queries import is_backlog_full, list_rounds
 from petrel.server.coordinator import Coordinator
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
@@ -33,6 +33,7 @@ class TaskServices:
             lambda: is_node_ready() and not is_backlog_full(store.snapshot),
             lambda: store.stall_seconds,
             uploads.gateway.record_outage,
+            lambda: list_rounds(store.snapshot),
         )
         worker = ScreeningWorker(store, catalog.planner, core.tiles, core.keyring)
         screener = Screener(peers, catalog.planner, publishing.parents, worker)
