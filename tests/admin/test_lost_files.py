@@ -1,11 +1,19 @@
 """A cluster that a restore has left without some files still publishes, prunes and retracts."""
 
+import shutil
+
 import numpy as np
 import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.protocol.accounting import get_reserved_rho
 from petrel.protocol.messages import SeenVersion
+from tests.admin.disk_copies import (
+    copy_disks,
+    lose_every_disk,
+    roll_back_without_evidence,
+    start_restored_nodes,
+)
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
@@ -103,3 +111,31 @@ def test_lost_state_reserves_the_first_releases_again_once(network, lost_kind, i
     first, *later = (each.privacy for each in network.operator.list_teachers() if each.version > 4)
     assert first.rho >= get_reserved_rho(first) > 0
     assert {privacy.rho for privacy in later} == {first.parameters["update_rho"]}
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_estimate_covers_the_first_releases_of_a_history_that_began_with_a_lost_state(
+    network, is_rollback
+):
+    network.operator.prune_teachers(4)
+    backup_path = create_backup(network, "files/codes-4-*")
+    restore_backup(network)
+    shutil.rmtree(backup_path)
+    copy_disks(network.cluster) if is_rollback else create_backup(network)
+    initial_rho = network.operator.get_privacy_report().cumulative_rho
+    last_version = network.publish_round()
+    lost = network.operator.list_teachers(1)[0].privacy
+    assert lost.cumulative_rho - initial_rho > get_reserved_rho(lost)
+
+    if is_rollback:
+        roll_back_without_evidence(network)
+        options = ["--declare", "--last-lost-version", last_version]
+        run_operator_command(network, "teacher", "acknowledge-fork", *options)
+    else:
+        lose_every_disk(network)
+        options = [backup_path, network.cluster.directory, "--max-lost-rounds=1"]
+        run_operator_command(network, "backup", "restore", *options)
+        start_restored_nodes(network)
+
+    estimated_rho = network.operator.get_privacy_report().cumulative_rho
+    assert estimated_rho >= lost.cumulative_rho * (1 - 1e-9)
