@@ -5,8 +5,14 @@ from itertools import pairwise
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.proxy_sets.updates import list_proxy_sets, select_used_sets
-from petrel.metadata.rounds.queries import get_finding_keys, get_newest_round, get_settings
+from petrel.metadata.rounds.queries import (
+    get_finding_keys,
+    get_newest_round,
+    get_settings,
+    list_backlog,
+)
 from petrel.protocol.messages import Manifest
 from petrel.protocol.operator.rounds import BlockerCause, ResumeBlocker
 from petrel.protocol.privacy_settings import list_weakened_settings
@@ -88,6 +94,22 @@ def is_recovery_unconfirmed(snapshot: Snapshot) -> bool:
     """Whether revoked tokens may work, and other lost changes may be missing."""
     pause = snapshot.get(records.PAUSE)
     return snapshot.get(records.FORK) is not None or bool(pause and pause.needs_confirmation)
+
+
+def may_lack_versions(snapshot: Snapshot) -> bool:
+    """Whether a reader may have seen a version above the latest one, in a lost history.
+
+    A closed task publishes nothing more, so its latest version is final once that is confirmed.
+    """
+    if snapshot.get(records.FORK) is not None:
+        return True
+    if is_task_closed(snapshot) and not (
+        is_recovery_unconfirmed(snapshot) or list_backlog(snapshot)
+    ):
+        return False
+    latest_version = snapshot.get(records.LATEST_VERSION) or 0
+    histories = snapshot.get_all(records.LOST_HISTORIES).values()
+    return any(lost.last_version > latest_version for lost in histories)
 
 
 def _withdraws_images(earlier: records.ProxySet, later: records.ProxySet) -> bool:

@@ -12,16 +12,18 @@ from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.recovery.high_water_marks import is_in_lost_page
+from petrel.metadata.recovery.lost_changes import may_lack_versions
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.metadata.teachers.publication import (
     get_first_kept_version,
     get_latest_teacher,
     get_latest_version,
 )
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import (
     MANIFEST_LENGTH_HEADER,
     ROUND_STATE_HEADER,
@@ -112,10 +114,14 @@ class TeacherHandlers:
         """The latest version, never older than one that any node has reported."""
         snapshot = await self._polls.read_snapshot(request[EXCHANGE], after, wait)
         latest = get_latest_teacher(snapshot)
-        if latest and include_patch and latest.manifest.parent_version == after:
+        # The SDK compares the answer with the newest version that it has stored.
+        is_withheld = request.headers.get("User-Agent") != "petrel" and may_lack_versions(snapshot)
+        if latest and not is_withheld and include_patch and latest.manifest.parent_version == after:
             with suppress(ApiError):
                 return await self._send_with_patch(request, latest)
-        if latest is None:
+        if is_withheld:
+            response = create_problem_response(_create_lost_version_error(snapshot))
+        elif latest is None:
             error = ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
             response = create_problem_response(error)
         else:
@@ -235,3 +241,11 @@ class TeacherHandlers:
         if number < get_first_kept_version(self._store.snapshot):
             raise ApiError(ErrorCode.TEACHER_PRUNED, f"version {number} was pruned")
         return version.manifest
+
+
+def _create_lost_version_error(snapshot: Snapshot) -> ApiError:
+    version = get_latest_version(snapshot)
+    return UnavailableError(
+        "a restore or a rollback may have lost the latest version, so there is none until the next "
+        "publication" + (f"; the newest version that was kept is {version}" if version else "")
+    )

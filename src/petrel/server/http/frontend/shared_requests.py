@@ -29,6 +29,7 @@ SHARED_PATH = re.compile(
     r"/healthz|/v1(/tasks/[^/]+)?/(rounds/current|teachers/(latest|[0-9]+/(codes|patch)))"
 )
 """The routes that all sites request at once, and whose answer does not depend on the site."""
+SHARED_HEADER_PREFIXES = (*PARSED_HEADER_PREFIXES, "user-agent")
 BATCH_SECONDS = 0.01
 # A member's token is charged for each attempt, which the tokens of others must not multiply.
 MAX_ATTEMPT_COUNT = 2
@@ -132,7 +133,7 @@ class SharedRequests:
 
 def _select_headers(head: RequestHead) -> Iterator[tuple[str, str]]:
     """Yield the headers that can change the answer, except for the token."""
-    return (each for each in head.headers if each[0].lower().startswith(PARSED_HEADER_PREFIXES))
+    return (each for each in head.headers if each[0].lower().startswith(SHARED_HEADER_PREFIXES))
 
 
 def _merge_heads(request_id: int, batch: _Batch) -> RequestHead:

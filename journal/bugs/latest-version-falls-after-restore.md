@@ -1,0 +1,22 @@
+# After a restore, the latest version fell for clients without the SDK
+
+**Found by** a model that checked recorded requests against the promises. The version was 24, and then 22.
+
+**Cause.** `GET /v1/teachers/latest` served the backup's latest version until the next publication. Only the SDK stores
+what it has seen.
+
+**Fix.** The route answers 503 while a fork is recorded, or while a lost history has numbers above the latest version. The
+error names the kept version, which is still served by number. The SDK, which its `User-Agent` identifies, gets the
+manifest as before, because it must learn of the loss. That header is now part of the key of a shared request.
+
+**Rejected.** Publishing the kept labels under a new number would make every site replace newer labels by older ones,
+including labels that the lost history had retracted. A 503 for the SDK too would leave a new site without a teacher.
+
+**Cost.** Other clients have no latest version until the next publication, even if nothing was lost. The manual's curl
+loop waits for that publication anyway.
+
+**Open.** A closed task never publishes again, so it serves its latest version once the recovery is confirmed. That
+version is older if the task published and closed after the backup. The records do not distinguish that case, and a
+permanent 503 would affect every closed task.
+
+**Tests.** `tests/admin/test_latest_version.py`. Its first three tests fail on 0.5.0, and the last is expected to fail.

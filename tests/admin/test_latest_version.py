@@ -1,0 +1,94 @@
+"""The latest version that a client without the SDK sees never falls."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from petrel.client.errors import ProblemError
+from petrel.client.network.transport import Transport
+from petrel.protocol.tasks import get_task_route
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import SITE_INDICES, start_small_network
+from tests.admin.task_network import TaskNetwork
+from tests.expected_failures import expect_failure
+from tests.server.raw_http import RawConnection
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        yield network
+
+
+def read_latest_version(network, site_index=0, task="default"):
+    """Return None for the status 503."""
+    with RawConnection(network.credentials[site_index]) as connection:
+        status, *_, body = connection.send_request(
+            f"GET {get_task_route(task, '/v1/teachers/latest')}", {}
+        )
+    assert status in (200, 503)
+    return body.get("version")
+
+
+def test_restore_has_no_latest_version_until_the_next_publication(network):
+    create_backup(network)
+    assert network.publish_round() == read_latest_version(network) == 2
+    restore_backup(network)
+
+    def poll_version(index):
+        """Equal requests of several sites share one answer. Those with an odd index use the SDK."""
+        if index % 2 == 0:
+            return read_latest_version(network, index)
+        with Transport(network.credentials[index], retry_seconds=0) as transport:
+            response = transport.send_request("GET", "/v1/teachers/latest")
+            return json.loads(response.body)["version"]
+
+    with ThreadPoolExecutor(len(SITE_INDICES)) as pool:
+        assert list(pool.map(poll_version, [*SITE_INDICES] * 5)) == [None, 1] * 20
+    assert network.publish_round() == read_latest_version(network) > 2
+
+
+def test_rollback_has_no_latest_version_until_the_next_publication(network):
+    copy_disks(network.cluster)
+    network.publish_round()
+    lost = network.operator.list_teachers(1)[0]
+    roll_back_disks(network.cluster)
+    with pytest.raises(ProblemError, match="history_forked"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    assert read_latest_version(network) is None
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    assert read_latest_version(network) is None
+    assert network.publish_round() == read_latest_version(network) > 2
+
+
+def test_closed_task_has_its_latest_version_once_a_restore_is_confirmed(network):
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+    run_operator_command(network, "task", "close", "chest")
+    create_backup(network)
+    restore_backup(network)
+    assert read_latest_version(network, task="chest") is None
+
+    run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
+
+    assert read_latest_version(network, task="chest") == 1
+
+
+@expect_failure("a closed task publishes no version above those that a restore has lost")
+def test_task_that_closed_after_the_backup_reports_no_older_version(network):
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        create_backup(network)
+        chest.publish_round()
+    run_operator_command(network, "task", "close", "chest")
+    restore_backup(network)
+
+    run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
+
+    assert read_latest_version(network, task="chest") != 1
