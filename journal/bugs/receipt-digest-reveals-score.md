@@ -9,6 +9,10 @@ the `.npy` header. The cluster derives it from its first secret and the site's n
 site. A random salt was rejected: a job without the state directory would not recognize the receipt of its
 own scores, and would report them as not saved. A salt from the token would change at a rotation.
 
+**Second fix.** The manual's curl procedure adds the same comment to the header with three lines of shell.
+`test_site_takes_part_with_curl_alone` failed without them. A keyed digest in the receipt was rejected without a trial:
+`sha256` is documented as the body's digest, and the SDK does not accept a receipt with another.
+
 **Open.** The released SDKs and plain `.npy` uploads have no salt. They compare the receipt with the digest
 of their own bytes, so the receipt must let whoever has those bytes do the same.
 

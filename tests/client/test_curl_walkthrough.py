@@ -1,5 +1,6 @@
 """Runs the shell blocks of docs/http-api.md as they are printed."""
 
+import hashlib
 import json
 import shutil
 
@@ -21,7 +22,14 @@ def test_site_takes_part_with_curl_alone(network, credentials, shell, tmp_path):
     expected = network.publish_round()
     result = wait_for_process(process)
     assert (result.returncode, result.stdout) == (0, "labels.npy: OK\n"), result.stderr
-    assert json.loads((tmp_path / "receipt.json").read_text())["round"] == expected.round
+    receipt = json.loads((tmp_path / "receipt.json").read_text())
+    assert receipt["round"] == expected.round
+    # Whoever lacks the site's salt cannot confirm the scores.
+    scores = (tmp_path / "predictions.npy").read_bytes()
+    assert receipt["sha256"] != hashlib.sha256(scores).hexdigest()
+    assert np.array_equal(
+        np.load(tmp_path / "upload.npy"), create_predictions(1000), equal_nan=True
+    )
     assert (tmp_path / "image-ids.txt").read_text().split() == expected.image_ids
     assert np.array_equal(np.load(tmp_path / "labels.npy"), expected.labels, equal_nan=True)
 
