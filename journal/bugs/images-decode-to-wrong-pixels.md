@@ -26,7 +26,10 @@ set would make an image's score depend on the other files, in the cache and in `
 Dividing by the maximum has no steps, but brightens every image that is right today. Allowing only
 even counts halves the brightness of 11, 13 and 15 bits. None of the three was measured.
 
-**Cost.** The cache's key changes, so each site embeds its images again.
+**Cost.** The cache's key changes, so each site embeds its images again. In three alternating runs
+of 450 images of 1,024 pixels, with ResNet-18 on three cores of a busy machine, 8-bit PNG files gave 63
+to 86 images per second before and 75 to 81 after. DICOM files without a window gave 29 to 41 before,
+and 53 to 59 after.
 
 **Tests.** `tests/learner/test_pixels.py`; one case of `test_dark_16_bit_png_stays_dark` is expected
 to fail.

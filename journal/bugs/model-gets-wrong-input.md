@@ -28,4 +28,9 @@ other. The processor is therefore compared only for a new agent directory or a f
 **Cost.** The comparison starts a process that imports Transformers, which took 4.5 s in one run.
 An agent whose backbone is now refused needs another export, and a new directory.
 
+With ResNet-18 and 50,000 cached images on three cores of a busy machine, three alternating runs of
+`benchmarks/learner_speed.py round` compared 0.5.0 with all fixes of the learner. A new agent's first
+receipt took 10.1 to 16.0 s before, and 16.8 to 18.5 s after. A round took 2.9 to 5.0 s before, and
+2.4 to 4.0 s after.
+
 **Tests.** `tests/learner/test_model_checks.py` and `tests/learner/test_released_directory.py`.
