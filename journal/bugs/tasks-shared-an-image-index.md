@@ -19,11 +19,12 @@ index signed for its task stores the statement again, so no image is downloaded 
 **Options.** Signing the task's name would be stronger, but the 0.5.0 SDK refuses unknown fields. One owner
 per directory would refuse two tasks on the same images, which worked. Refusing by the stored index did that
 too once one task grew, and let any task overwrite a directory of 0.5.0; a second model found both.
+Requiring the new record then refused a corrected image in a directory of 0.5.0, so the state directory's
+record of the task's last fetch counts too. A shared directory keeps each task's index.
 
 **A wrong step.** The first version kept the transport in the object that is pickled for the worker
 processes. The test of an interrupted fetch caught that.
 
 **Cost.** A directory of 0.5.0 whose statement a restore had already lost needs `set-images` again.
-If an image's content changed before its first use by this release, that file must be deleted by hand.
 
 **Tests.** `test_task_never_uses_the_images_of_another_task` and `tests/upgrade/test_image_directories.py`.

@@ -309,7 +309,22 @@ def test_task_never_uses_the_images_of_another_task(published, path, tmp_path):
     published.run_operator("proxy-set", "update", output / "proxy-set.csv", "--task=other")
     published.run_operator("proxy-set", "set-images", output, "--url", url, "--task=other")
     assert published.fetch_images(path, "--task=other")["downloaded_count"] == 1
-    assert published.fetch_images(path)["downloaded_count"] == 0
+    assert published.fetch_images(path, "--url", f"{url}/absent")["downloaded_count"] == 0
+    shutil.rmtree(output)
+    published.invoke_site(path, "check", "--task=other")
+
+
+def test_corrected_image_replaces_its_file_without_a_record_of_the_task(
+    published, path, signed, tmp_path
+):
+    published.fetch_images(path)
+    shutil.rmtree(path / ".petrel" / "tasks")  # Release 0.5.0 wrote none.
+    write_png(shutil.copytree(published.source, tmp_path / "source") / FIRST_ID, 1000)
+    create_set(tmp_path / "source", output := published.output.with_name("corrected"))
+    published.run_operator(
+        "proxy-set", "set-images", output, "--url", f"{published.root_url}/corrected"
+    )
+    assert published.fetch_images(path)["downloaded_count"] == 1
 
 
 def test_unreachable_new_index_comes_from_the_mirror_or_leaves_the_earlier_one(

@@ -7,10 +7,9 @@ import click
 from petrel.cli.client_support import ProgressPrinter, pass_client
 from petrel.cli.options import print_json
 from petrel.cli.paths import LocalPath
-from petrel.client.images.directory import ProxyImages
+from petrel.client.images.directory import ProxyImages, record_image_directory
 from petrel.client.images.fetch import DEFAULT_CONNECTION_COUNT, fetch_images
 from petrel.client.images.files import format_listing
-from petrel.client.images.readiness import record_image_directory
 from petrel.client.site import Client
 
 

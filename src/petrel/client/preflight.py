@@ -10,9 +10,9 @@ import msgspec
 
 from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import ProblemError
-from petrel.client.images.directory import ProxyImages
+from petrel.client.images.directory import ProxyImages, find_image_directory
 from petrel.client.images.fetch import list_newest_image_ids
-from petrel.client.images.readiness import check_presence, describe_budget, find_image_directory
+from petrel.client.images.readiness import check_presence, describe_budget
 from petrel.client.network import connections
 from petrel.client.network.background import run_in_background
 from petrel.client.network.endpoint import Endpoint

@@ -3,6 +3,7 @@
     <image ID>                  the image, as a plain file
     .petrel/index.json          the index of the last fetch
     .petrel/tasks/<task>.json   the signed statement and the mirror of that task's last fetch
+    .petrel/tasks/<task>.index  that task's index, once another task's fetch has replaced it
 
 A statement does not name its task, so none applies to another task than the one that stored it.
 Release 0.5.0 stored it without the task, as `.petrel/signed-index.json`, which is not read.
@@ -54,6 +55,16 @@ def get_cache_directory(client: Client) -> Path:
     """Return the part of the state directory that belongs to this cluster's images."""
     digest = hashlib.sha256(client.transport.credentials.ca_certificate.encode()).hexdigest()
     return client.state.root / "proxy-images" / digest[:32]
+
+
+def record_image_directory(client: Client, path: Path) -> None:
+    client.state.write_cache(get_cache_directory(client) / "directory", os.fsencode(path))
+
+
+def find_image_directory(client: Client) -> Path | None:
+    """Return the directory of the last `petrel proxy-set fetch`."""
+    content = client.state.read_cache(get_cache_directory(client) / "directory")
+    return Path(os.fsdecode(content)) if content and b"\0" not in content else None
 
 
 class ProxyImages:
@@ -124,6 +135,19 @@ class ProxyImages:
         with replace_atomically(self._tasks_path / f"{task}.json") as file:
             file.write(msgspec.json.encode(record))
 
+    def read_index(self, task: str, signed: SignedIndex) -> bytes | None:
+        """Return the stored content of the index that `signed` describes."""
+        for path in (self.index_path, self._tasks_path / f"{task}.index"):
+            with suppress(OSError):
+                if is_signed_content(content := path.read_bytes(), signed):
+                    return content
+        return None
+
+    def keep_index(self, task: str, content: bytes) -> None:
+        """Raises OSError."""
+        with replace_atomically(self._tasks_path / f"{task}.index") as file:
+            file.write(content)
+
     def read_statements(self, transport: Transport) -> dict[str, SignedIndex]:
         """Return the stored statement of each task that uses the directory."""
         tasks = sorted(path.stem for path in self._tasks_path.glob("*.json"))
@@ -142,8 +166,7 @@ class ProxyImages:
         self, client: Client, signed: SignedIndex, record: FetchRecord | None, retry_seconds: float
     ) -> None:
         if signed.index_sha256 != self.index_sha256:
-            content = client.state.read_cache(self.index_path)
-            if not (content and is_signed_content(content, signed)):
+            if (content := self.read_index(client.task, signed)) is None:
                 mirror_url = record.mirror_url if record else None
                 content = _obtain_index(client, signed, mirror_url, retry_seconds)
             elif record is None:

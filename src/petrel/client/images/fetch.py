@@ -19,13 +19,12 @@ import urllib3
 from msgspec import Struct
 
 from petrel.client.errors import TransportError
-from petrel.client.images.directory import FetchRecord, ProxyImages
+from petrel.client.images.directory import FetchRecord, ProxyImages, find_image_directory
 from petrel.client.images.files import ImageError, format_listing
 from petrel.client.images.index import IndexedImage, Shard, decode_index, is_signed_content
 from petrel.client.images.parallel import Result, pause_task, record_progress, run_tasks
 from petrel.client.images.static_server import RetryTimer, StaticServer
 from petrel.client.network.download import ProgressCallback, ignore_progress
-from petrel.client.network.transport import Transport
 from petrel.client.proxy_set import fetch_proxy_set_info, load_proxy_set
 from petrel.client.site import Client
 from petrel.client.state import delete_old_temporary_files
@@ -79,7 +78,7 @@ def fetch_images(
         with lock_file(images.records_path / "lock", timeout_seconds=1), closing(server):
             fetcher = _Fetcher(images, server, connection_count)
             record = FetchRecord(signed, mirror_url)
-            return fetcher.fetch_images(transport, record, image_ids, on_check, on_download)
+            return fetcher.fetch_images(client, record, image_ids, on_check, on_download)
     except (OSError, UnicodeError, LockTimeoutError) as error:
         raise ImageError(f"cannot fetch into {images.path}: {error}") from error
 
@@ -95,7 +94,7 @@ class _Fetcher:
 
     def fetch_images(
         self,
-        transport: Transport,
+        client: Client,
         record: FetchRecord,
         image_ids: set[str],
         on_check: ProgressCallback,
@@ -105,7 +104,8 @@ class _Fetcher:
         index_path = self._images.index_path
         content = stored_content = index_path.read_bytes() if index_path.exists() else b""
         if not is_signed_content(content, record.signed_index):
-            content = self._server.download_index(record.signed_index)
+            kept = self._images.read_index(client.task, record.signed_index)
+            content = kept or self._server.download_index(record.signed_index)
         shards = [
             Shard(shard.name, [image for image in shard.images if image.image_id in image_ids])
             for shard in decode_index(content).shards
@@ -117,12 +117,15 @@ class _Fetcher:
         shards = self._map_shards(self._select_needed_images, shards, on_check)
         needed = _list_images(shards)
         if content is not stored_content:
-            self._refuse_foreign_files(transport, needed, stored_content)
+            self._refuse_foreign_files(client, needed, stored_content)
         self._prepare_directory(needed)
         if content is not stored_content:
+            for task, signed in self._images.read_statements(client.transport).items():
+                if task != client.task and is_signed_content(stored_content, signed):
+                    self._images.keep_index(task, stored_content)
             with replace_atomically(index_path) as file:
                 file.write(content)
-        self._images.write_record(transport.task, record)
+        self._images.write_record(client.task, record)
 
         for shard_failures in self._map_shards(self._download_shard, shards, on_download):
             failures |= shard_failures
@@ -157,17 +160,21 @@ class _Fetcher:
         return Shard(shard.name, needed)
 
     def _refuse_foreign_files(
-        self, transport: Transport, needed: list[IndexedImage], stored_content: bytes
+        self, client: Client, needed: list[IndexedImage], stored_content: bytes
     ) -> None:
         """A file may be replaced only if this task has fetched it, and no other one may use it."""
         image_ids = {image.image_id for image in needed if os.path.lexists(self._get_path(image))}
-        statements = self._images.read_statements(transport)
-        own = statements.pop(transport.task, None)
-        if image_ids and own and not statements and is_signed_content(stored_content, own):
-            stored_images = decode_index(stored_content).iterate_images()
-            image_ids.difference_update(image.image_id for image in stored_images)
+        statements = self._images.read_statements(client.transport)
+        if own := statements.pop(client.task, None):
+            has_fetched = is_signed_content(stored_content, own)
+        else:  # Release 0.5.0 recorded a task's directory only in the state directory.
+            has_fetched = find_image_directory(client) == self._images.path
+        if image_ids and has_fetched and not statements:
+            with suppress(ImageError):
+                stored_images = decode_index(stored_content).iterate_images()
+                image_ids.difference_update(image.image_id for image in stored_images)
         if image_ids:
-            origin = f"were not fetched for the task {transport.task}"
+            origin = f"were not fetched for the task {client.task}"
             origin = f"may belong to the task {min(statements)}" if statements else origin
             raise ImageError(
                 f"{self._directory} has files that differ from the proxy images of the same names, "

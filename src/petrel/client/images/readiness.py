@@ -6,10 +6,9 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from petrel.client.images.directory import ProxyImages, get_cache_directory
+from petrel.client.images.directory import ProxyImages
 from petrel.client.images.fetch import DISK_BLOCK_BYTES
 from petrel.client.images.files import ImageError, format_listing
-from petrel.client.site import Client
 from petrel.protocol.proxy_images import SignedIndex
 
 VERIFIED_SAMPLE_COUNT = 2000
@@ -20,16 +19,6 @@ EMBEDDING_CORE_SECONDS = (0.072, 0.245)
 """Per image of 224 pixels, from ResNet-18 to DINOv2-small."""
 MAX_EMBEDDING_BYTES = 4700
 """Per image, with ResNet-50."""
-
-
-def record_image_directory(client: Client, path: Path) -> None:
-    client.state.write_cache(get_cache_directory(client) / "directory", os.fsencode(path))
-
-
-def find_image_directory(client: Client) -> Path | None:
-    """Return the directory of the last `petrel proxy-set fetch`."""
-    content = client.state.read_cache(get_cache_directory(client) / "directory")
-    return Path(os.fsdecode(content)) if content and b"\0" not in content else None
 
 
 def check_presence(images: ProxyImages, image_ids: Sequence[str]) -> str:
