@@ -23,7 +23,7 @@
 **Cost.**
 
 - On an even N, a rejoin counts as a failed node while it lasts. Four nodes then tolerate no further failure.
-- A recovery can select a learner that was marked but not promoted, which costs one more recovery. If that learner's log is one that the plan must keep (the highest, or on an even N one of the two highest, with no equal to replace it), every recovery selects it, until the operator stops it and declares it lost. That needs an outage between the mark and the promotion, which are one request apart. It has not been reproduced.
+- A log that is marked but not promoted [has no vote](marked-learner-loops-recovery.md), which a recovery must allow for.
 - A cluster that is upgraded in the middle of a rejoin keeps the smaller quorum until that rejoin ends.
 
 **The reproductions.** Both needed receipts from two running nodes of four, which etcd now refuses, so they ended in their set-up. Copies that take one receipt first, and then check every receipt that they got, pass with the same faults. The earlier release lost receipts on three real members through the second cause.

@@ -5,8 +5,9 @@ import contextlib
 
 import pytest
 
+from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from tests.metadata.member_cluster import MemberCluster, delete_reference_files
+from tests.metadata.member_cluster import MemberCluster, delete_reference_files, retry_request
 
 
 @contextlib.asynccontextmanager
@@ -38,6 +39,22 @@ async def test_rejoin_keeps_the_quorum_size_of_four_nodes(tmp_path, monkeypatch)
         cluster.start(*cluster.indices)
         await cluster.check_receipts()
         assert (await cluster.get_voter_ids(0)).keys() == {0, 1, 2, 3}
+
+
+async def test_recovery_omits_a_learner_that_shares_the_highest_log(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 4) as cluster:
+        await cluster.write_receipts(0)
+        async with suspend_rejoin(cluster, 3, monkeypatch, is_promoted=False):
+            async with cluster.open_admin(0) as admin:
+                leader_id = (await retry_request(admin.get_position)).leader_id
+            voter_ids = await cluster.get_voter_ids(0)
+            leader_index = next((i for i in range(3) if voter_ids[i] == leader_id), 0)
+            await cluster.kill(*{0, 1, 2} - {leader_index})
+            with contextlib.suppress(EtcdError):  # Only the leader and the learner get this entry.
+                await cluster.try_write_receipt(leader_index)
+            await cluster.kill(leader_index, 3)
+        cluster.start(*cluster.indices)
+        await cluster.check_receipts()
 
 
 async def test_recovery_uses_the_log_of_a_member_that_was_just_promoted(tmp_path, monkeypatch):

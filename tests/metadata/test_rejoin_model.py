@@ -21,6 +21,7 @@ from petrel.etcd.supervisor.recovery_rules import RecoveryDecision, decide_recov
 from petrel.etcd.supervisor.replacement_rules import Action
 from petrel.etcd.supervisor.start_rules import LogState, get_quorum_size
 from petrel.placement.membership import get_fault_tolerance
+from tests.expected_failures import expect_failure
 from tests.metadata.member_list import MemberList, create_member_list
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
@@ -36,6 +37,7 @@ class Node(NamedTuple):
     has_log: bool
     """Whether the node reports its log in a recovery."""
     is_joining: bool = False
+    may_be_learner: bool = False
 
 
 class State(NamedTuple):
@@ -52,6 +54,7 @@ class Outage(NamedTuple):
     quorum_size: int
     voting_nodes: frozenset
     nodes_with_log: frozenset
+    learners: frozenset
     electorates: frozenset
 
 
@@ -82,6 +85,7 @@ def get_outage(state):
         current.quorum_size,
         current.current_nodes,
         frozenset(index for index, node in enumerate(state.nodes) if node.has_log),
+        frozenset(index for index, node in enumerate(state.nodes) if node.may_be_learner),
         frozenset({current, *(get_electorate(state.nodes, ids) for ids in state.earlier_voters)}),
     )
 
@@ -107,7 +111,7 @@ def send_next_request(state, index):
     elif node.is_joining and step.action is Action.FINISH:
         node = Node(node.member_id, has_log=True)
     elif node.is_joining and voter_rules.needs_reported_log(step):
-        node = node._replace(has_log=True)
+        node = node._replace(has_log=True, may_be_learner=True)
     earlier_voters = state.earlier_voters | {get_voter_ids(state.etcd)}
     if step.action is Action.FINISH and step.node_list is not None:
         earlier_voters = frozenset()
@@ -141,7 +145,7 @@ def list_outages(node_states, rejoining_nodes):
     return set(map(get_outage, explore_states([State(etcd, tuple(nodes))], list_successors)))
 
 
-def list_started_sets(node_list, log_items, absent_nodes):
+def list_started_sets(node_list, learners, log_items, absent_nodes):
     """Yield the members that the recovery starts, for any nodes with failed starts."""
     logs = dict(log_items)
     absences = AbsenceRecord(0, absent_nodes, node_list.version)
@@ -154,6 +158,7 @@ def list_started_sets(node_list, log_items, absent_nodes):
             )
             for i in reporters
         }
+        reports |= {i: replace(reports[i], may_be_learner=True) for i in learners & reporters}
         decision = decide_recovery("", node_list, reports, set())
         if isinstance(decision, RecoveryDecision):
             yield frozenset(decision.starts)
@@ -177,7 +182,9 @@ def check_safety(outage, get_started_sets):
         # No other node's absence changes the rules.
         absences = {frozenset(), frozenset({outage.node_list.pending_node} - {None, *holders})}
         for (logs, faulty_nodes), absent_nodes in product(list_disks(outage, holders), absences):
-            started_sets = get_started_sets(outage.node_list, frozenset(logs.items()), absent_nodes)
+            started_sets = get_started_sets(
+                outage.node_list, outage.learners, frozenset(logs.items()), absent_nodes
+            )
             for started_nodes, electorate in product(started_sets, outage.electorates):
                 voters = electorate.current_nodes | (electorate.earlier_nodes & faulty_nodes)
                 short_nodes = {i for i in started_nodes & voters if logs[i] == SHORT_LOG}
@@ -186,11 +193,18 @@ def check_safety(outage, get_started_sets):
 
 
 def check_liveness(outage, get_started_sets):
-    logs = frozenset((index, COMPLETE_LOG) for index in outage.nodes_with_log)
-    started_sets = get_started_sets(outage.node_list, logs, frozenset())
-    vote_count = max((len(each & outage.voting_nodes) for each in started_sets), default=0)
-    if vote_count < outage.quorum_size <= len(outage.voting_nodes):
-        raise InvariantError(f"no recovery of intact disks elects a leader in {outage}")
+    """The logs are equal, or only the leader and the learners have an uncommitted entry."""
+    highest_sets = [outage.nodes_with_log]
+    if outage.node_list.pending_node is None:
+        highest_sets.append(outage.learners | {SERVING_NODE})
+    for highest_nodes in highest_sets:
+        logs = {i: COMPLETE_LOG if i in highest_nodes else SHORT_LOG for i in outage.nodes_with_log}
+        started_sets = get_started_sets(
+            outage.node_list, outage.learners, frozenset(logs.items()), frozenset()
+        )
+        vote_count = max((len(each & outage.voting_nodes) for each in started_sets), default=0)
+        if vote_count < outage.quorum_size <= len(outage.voting_nodes):
+            raise InvariantError(f"no recovery of intact disks elects a leader in {outage}")
 
 
 ACTIVE, JOINING, DRAINED = ("active",), ("joining",), ("drained",)
@@ -226,6 +240,13 @@ def test_no_recovery_during_a_rejoin_loses_a_commit(scenario):
     final_states = tuple("removed" if s == "drained" else "active" for s in SCENARIOS[scenario][0])
     assert any(outage.node_list.states == final_states for outage in outages)
     assert any(outage.node_list.voters - outage.nodes_with_log for outage in outages)
+
+
+@expect_failure("a recovery always starts the only highest log, also that of a learner")
+def test_recovery_elects_a_leader_if_only_a_learner_has_the_highest_log():
+    logs = {0: SHORT_LOG, 1: SHORT_LOG, 2: COMPLETE_LOG}.items()
+    node_list = create_member_list(3 * ACTIVE).node_list
+    assert {0, 1} in set(list_started_sets(node_list, frozenset({2}), logs, frozenset()))
 
 
 DEFECTS = {

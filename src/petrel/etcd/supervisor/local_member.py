@@ -174,13 +174,15 @@ class LocalMember:
             await self._start_process()
             return self.process
 
-    async def record_commit(self, process: EtcdProcess, member_id: int) -> None:
+    async def record_commit(
+        self, process: EtcdProcess, member_id: int, is_learner: bool = False
+    ) -> None:
         """Record that `process` has applied a commit as the member `member_id`."""
         async with self._lock:
             if process is self.process and not process.has_exited:
                 self.failed_start_count = self.uncommitted_start_count = 0
                 await asyncio.to_thread(self.generation_counter.mark_current)
-                await asyncio.to_thread(self.directory.record_first_commit, member_id)
+                await asyncio.to_thread(self.directory.record_first_commit, member_id, is_learner)
 
     async def record_absences(
         self, process: EtcdProcess, node_list_version: int, admissions: list[Admission]
@@ -219,6 +221,7 @@ class LocalMember:
             missing_log = branches.BLANK_LOG if self.directory.may_start_blank() else None
             # On a full disk, etcd can commit before it exits, which resets both counts.
             is_full = tail is not None and not self.directory.has_space_to_start()
+            marker = self.directory.read_marker() if tail else None
             return RecoveryReport(
                 tail.state if tail else missing_log,
                 self.directory.can_bootstrap(),
@@ -230,6 +233,7 @@ class LocalMember:
                 self.failed_start_count + self.uncommitted_start_count + is_full,
                 self.absences,
                 dead_nodes if self.is_witness else set(),
+                marker is not None and marker.is_learner,
             )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:

@@ -53,9 +53,13 @@ class MemberDirectoryError(PetrelError):
 
 
 class VoterMarker(msgspec.Struct, frozen=True):
-    """`member_id` is None from the first start until the member's first commit."""
+    """`member_id` is None from the first start until the member's first commit.
+
+    `is_learner` holds from before a member's promotion until its first commit as a voter.
+    """
 
     member_id: int | None
+    is_learner: bool = False
     format_version: Literal[1] = 1
 
 
@@ -181,10 +185,10 @@ class MemberDirectory:
     def write_marker(self, marker: VoterMarker) -> None:
         self._write_file(self._marker_path, msgspec.json.encode(marker))
 
-    def record_first_commit(self, member_id: int) -> None:
+    def record_first_commit(self, member_id: int, is_learner: bool = False) -> None:
         """Mark the member as a voter and use up the bootstrap token. Idempotent."""
-        if self.read_marker() != VoterMarker(member_id):
-            self.write_marker(VoterMarker(member_id))
+        if self.read_marker() != (marker := VoterMarker(member_id, is_learner)):
+            self.write_marker(marker)
         (self.path / BLANK_FILE).unlink(missing_ok=True)
         for token_path in self._list_tokens():
             token_path.unlink()

@@ -92,6 +92,8 @@ class RecoveryReport(msgspec.Struct):
     absences: AbsenceRecord
     dead_nodes: set[int]
     """Empty unless the node is a witness, as `absence_rules.py` defines it."""
+    may_be_learner: bool = False
+    """Whether the node stopped before it knew that its member was promoted."""
 
 
 class ConfirmRecovery(msgspec.Struct):

@@ -75,8 +75,9 @@ def decide_recovery(
     failure_counts = {index: report.failed_start_count for index, report in reports.items()}
     plan = plan_witness_recovery(witnesses, logs, failure_counts) if dead_nodes else None
     if plan is None and ranking:
+        learners = {index for index in ranking if reports[index].may_be_learner}
         plan = plan_recovery(
-            voters, logs, unneeded_nodes, pending_node, failure_counts, recovery_id
+            voters, logs, unneeded_nodes, pending_node, failure_counts, recovery_id, learners
         )
     cluster_id = draw_cluster_id(reports[ranking[0]].cluster_id, recovery_id) if plan else None
     if plan is None and is_first_start:

@@ -104,5 +104,5 @@ class Replacement:
                 return False
         except EtcdError:
             return False
-        await self._member.record_commit(self._process, self._member_id)
+        await self._member.record_commit(self._process, self._member_id, is_learner=True)
         return True

@@ -145,6 +145,7 @@ def plan_recovery(
     pending_node: int | None = None,
     failure_counts: Mapping[int, int] | None = None,
     seed: str = "",
+    learners: Set[int] = frozenset(),
 ) -> RecoveryPlan | None:
     """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
 
@@ -158,13 +159,16 @@ def plan_recovery(
 
     So any node can replace one with `failure_counts`, unless that has the only highest log. The two
     highest are needed if etcd may have one voter less and a smaller quorum.
+
+    `learners` may or may not have been promoted, so each counts as a failed start. Only the highest
+    log is then kept, because a learner shares it with the leader that proposed its promotion.
     """
     ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
     has_pending_log = pending_node in ranking
     ranking = demote_failing_nodes(
         {index: log for index in ranking if index != pending_node and (log := logs[index])},
-        failure_counts or {},
-        kept_count=1 if pending_node is None and len(voters) % 2 else 2,
+        {index: (failure_counts or {}).get(index, 0) + (index in learners) for index in ranking},
+        kept_count=1 if pending_node is None and (len(voters) % 2 or learners) else 2,
         seed=seed if len(voters) - quorum_size > 1 else None,
     )
     position = get_quorum_size(len(voters) - 1)
