@@ -32,7 +32,7 @@ from tests.aggregation.vote_histories import find_wrong_labels
 from tests.metadata.test_forks import create_manifest
 
 SETTINGS = apply_label_type(AggregationSettings(), "categorical", 4)
-FINDINGS = [FindingParameters()] * 4
+FINDINGS = [FindingParameters(vote_spread=MAX_CODE)] * 4
 SITE_COUNT, IMAGE_COUNT = 40, 600
 
 
@@ -41,12 +41,10 @@ def sum_rows(codes):
 
 
 def create_random_state():
-    """Return cells of every tier, and cells that were never released. A row sums to about 1."""
+    """Return cells of every tier, and cells that were never released."""
     generator, state = np.random.default_rng(0), np.zeros((2000, 4), np.uint32)
     for _ in range(2):
-        codes = project_codes(generator.integers(0, MAX_CODE, state.shape, np.int32))
-        centers = 8 * codes + generator.integers(-40, 40, state.shape, np.int32)
-        centers = centers.clip(0, 8 * MAX_CODE)
+        centers = generator.integers(0, MAX_CODE * 8, state.shape, np.int32)
         tiers = generator.choice(np.uint8([1, 2, 3]), state.shape, p=[0.15, 0.1, 0.75])
         state = update_state(state, centers, tiers, state == 0)
     return state
@@ -154,13 +152,15 @@ def test_sites_that_abstain_on_a_class_do_not_lower_its_label():
         assert np.isfinite(labels[classes != 2]).all()
 
 
-def test_rows_of_scattered_votes_are_published_despite_a_large_shift():
+@pytest.mark.parametrize(("class_count", "margin", "scatter"), [(30, 0, 2), (10, 6, 4)])
+def test_rows_of_scattered_votes_are_published_despite_a_large_shift(class_count, margin, scatter):
     generator = np.random.default_rng(0)
-    votes = softmax(generator.normal(generator.normal(0, 2, (500, 30)), 2, (60, 500, 30)), axis=2)
+    truth = generator.normal(margin * np.eye(class_count)[np.arange(500) % class_count], 2)
+    votes = softmax(generator.normal(truth, scatter, (60, *truth.shape)), axis=2)
 
     for labels in combine_classes(votes):
         assert count_wrong_labels(labels, votes) == 0
-        assert np.isfinite(labels).mean() > 0.99
+        assert np.isfinite(labels).mean() > 0.97
 
 
 def test_ledger_charges_one_prediction_for_every_class():

@@ -401,16 +401,19 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
 
 
-def test_few_labels_of_a_flat_finding_follow_their_votes_within_18_rounds(rng, monkeypatch):
-    """The noise key is fixed: with other noise, the slowest label needs 14 to 27 rounds."""
-    monkeypatch.setattr("petrel.aggregation.keys.ALGORITHM_VERSION", 6)
-    after = rng.normal(rng.normal(-7, 0.05, 8000), 0.025, (60, 8000))
-    before, targets = after.copy(), list_unsampled_images(8000)[::300]
-    before[:, targets] = 0
+def test_few_labels_of_a_flat_finding_mostly_follow_their_votes_within_18_rounds(rng):
+    """By the noise, about 6% of the 20 labels need longer, so this counts four runs."""
+    late_count = 0
+    for _ in range(4):
+        after = rng.normal(rng.normal(-7, 0.05, 8000), 0.025, (60, 8000))
+        before, targets = after.copy(), list_unsampled_images(8000)[::300]
+        before[:, targets] = 0
 
-    *_, labels = combine_rounds([expit(before)] * 3 + [expit(after)] * 18)
+        versions = list(combine_rounds([expit(before)] * 3 + [expit(after)] * 45))
 
-    assert find_wrong_labels(labels, expit(after)).sum() == 0
+        late_count += find_wrong_labels(versions[2 + 18], expit(after)).sum()
+        assert find_wrong_labels(versions[-1], expit(after)).sum() == 0
+    assert late_count <= 0.15 * 4 * len(targets)
 
 
 def generate_votes_by_image_type(rng):

@@ -264,6 +264,17 @@ def test_stale_label_is_provisional_if_its_votes_have_moved(missed_count):
     assert get_labels(release_codes(600, 200, state)) == (NAN_CODE, 100)
 
 
+@pytest.mark.parametrize("tier", [Tier.WITHHELD, Tier.PROVISIONAL])
+@pytest.mark.parametrize("missed_count", [0, 1])
+def test_label_that_version_6_of_the_rule_froze_is_stale(tier, missed_count):
+    state = release_codes(600, 100) - np.uint32(Tier.TRUSTED - tier)
+    for _ in range(missed_count):
+        state = release_codes(100, 200, state)
+
+    assert get_labels(release_codes(600, 200, state)) == (NAN_CODE, 100)
+    assert get_labels(release_codes(600, 100, state)) == (100, 100)
+
+
 @pytest.mark.parametrize("code", [0, 1, 60, 200, MAX_CODE])
 def test_first_release_finds_any_unanimous_code(code):
     assert get_labels(release_codes(600, code)) == (code, code)

@@ -5,7 +5,7 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 """
 
 from dataclasses import dataclass, replace
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from petrel.aggregation import weighting
 from petrel.aggregation.alignment import Aligner
 from petrel.aggregation.calibration import CONVERGENCE_DEVIATIONS, Calibration, fit_calibration
+from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
 from petrel.aggregation.corroboration import find_corroborated_sites
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
@@ -30,7 +31,8 @@ from petrel.aggregation.reference_labels import (
 from petrel.aggregation.secret_weights import draw_secret_factors
 from petrel.aggregation.shared_images import SharedImages
 from petrel.aggregation.site_rows import count_votes, list_row_blocks
-from petrel.aggregation.state import State, round_centers
+from petrel.aggregation.site_tables import TABLE_FIELDS
+from petrel.aggregation.state import State, round_centers, select_previously_trusted_cells
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
     SITE_DTYPE,
@@ -44,6 +46,10 @@ from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_CORRELATION = 0.15
+MIN_DOMINANT_SHARE = 0.3
+HARMLESS_DEVIATION_CODES = 16
+"""In its window, dominant faulty sites keep a trusted label within 1.5 logits of the other votes.
+In a narrower one, they would keep most labels provisional."""
 
 
 @dataclass(frozen=True)
@@ -135,11 +141,21 @@ def analyze_finding(
     is_flat = find_uninformed_sites(scores) & inputs.settings.enable_screening
     sites["is_flat"][:, 0] = is_flat & (priors > 0)
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
+    parent_state = sample.parent_state
+    if _has_dominant_limited_sites(inputs, sample, sites, calibrated.is_covered):
+        # They also keep unverified centers far from the votes, which is no move of the votes.
+        parent_state = parent_state * select_previously_trusted_cells(parent_state)
+        if calibrated.deviation > HARMLESS_DEVIATION_CODES:
+            calibration = _refit_deviation(inputs, sample, scores, screening, sites) or calibration
+            calibrated = _apply_calibration(inputs, sample, calibration, priors)
+            sites[list(TABLE_FIELDS)] = calibrated.sites[list(TABLE_FIELDS)]
 
-    rows, parent_state = np.flatnonzero(priors), sample.parent_state
+    rows = np.flatnonzero(priors)
     site_votes = sample.votes[rows], calibrated.levels[rows], scores.mean_probabilities[rows]
     has_4_bits = sample.levels is not None
-    aligner = Aligner(*site_votes, parent_state, calibration, has_4_bits, inputs.fault_budgets[0])
+    aligner = Aligner(
+        *site_votes, sample.parent_state, calibration, has_4_bits, inputs.fault_budgets[0]
+    )
     aligned = replace(calibrated, sites=sites).fit_window(parent_state, aligner)
     parameters = aligned.choose_steps(parent_state, get_update_precision(version))
     if has_image_type_bias(
@@ -308,6 +324,42 @@ def _calibrate_sites(
         rejected_weights,
         calibrated.centers[calibrated.is_covered],
         _bound_prevalence(sample, scores, priors, calibrated.is_covered),
+    )
+
+
+def _has_dominant_limited_sites(
+    inputs: RoundInputs, sample: FindingSample, sites: NDArray[Any], is_covered: Mask
+) -> bool:
+    """Return whether the limited sites have nearly half of the votes on the `is_covered` images.
+
+    They can then make all other votes seem to scatter, which would widen the window and the
+    support test's radius.
+    """
+    is_counted, is_limited = sites["prior"][:, 0] > 0, sites["group"][:, 0] != Group.NONE
+    if not is_limited.any() or is_counted.sum() < inputs.trusted_vote_counts[0]:
+        return False
+    limited_count, count = (
+        count_votes(sample.votes, mask)[is_covered].sum() for mask in (is_limited, is_counted)
+    )
+    return bool(MIN_DOMINANT_SHARE * count < limited_count < count / 2)
+
+
+def _refit_deviation(
+    inputs: RoundInputs,
+    sample: FindingSample,
+    scores: StandardScores,
+    screening: _Screening,
+    sites: NDArray[Any],
+) -> Calibration | None:
+    """Like `_calibrate_sites`, with the consensus and the deviation of the unlimited sites."""
+    weights = screening.priors * (sites["group"][:, 0] == Group.NONE)
+    screening = screening._replace(fit=scores.fit_consensus(weights))
+    if (calibration := _calibrate_sites(inputs, sample, scores, screening)) is None:
+        return None
+    return replace(
+        calibration,
+        deviation=max(calibration.deviation, HARMLESS_DEVIATION_CODES),
+        raw_votes=replace(calibration.raw_votes, voters=Voters.from_weights(weights)),
     )
 
 

@@ -1,6 +1,6 @@
 """Gives every site the same level, and a scale near the typical one."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from math import ceil
 
 import numpy as np
@@ -73,7 +73,7 @@ class Calibration:
     """The factor in `gains` that undoes the shrinkage from combining."""
     needs_alignment: bool
     raw_votes: SampledVotes
-    """Those of the counted sites, without the calibration."""
+    """Those of the sites whose deviation sets the window, without the calibration."""
 
 
 def interpolate_by_convergence(deviation: float, converged: float, unconverged: float) -> float:
@@ -172,6 +172,8 @@ def estimate_deviation(sampled: SampledVotes, calibration: Calibration) -> float
     their radius.
     """
     raw, radius = calibration.raw_votes, ceil(NEAR_DEVIATIONS * calibration.deviation)
+    if sampled.voters.rows.size != raw.voters.rows.size:
+        sampled = replace(sampled, voters=raw.voters)
     raw_radius = ceil(NEAR_DEVIATIONS * calibration.deviation / calibration.sharpening)
     sums = sampled.compute_sums(sampled.medians, Window(radius, radius))
     raw_sums = raw.compute_sums(raw.medians, Window(raw_radius, raw_radius))

@@ -19,28 +19,32 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
 
 PROBABILITY_ONE = 2**24
 """Every float16 probability is a multiple of its inverse."""
-MAX_PROBABILITY_CHANGE = 0.04
-SHIFT_LIMIT_RANGE = (14, 49)
-"""In codes. A larger change than MAX_PROBABILITY_CHANGE may shift a label by its class's vote
-spread, within this range. Beyond that, the label would leave its votes."""
-MIN_CHANGEABLE_CODE = 75
-"""The largest shift takes a lower code to at most MAX_PROBABILITY_CHANGE."""
+MAX_PROBABILITY_CHANGE, MAX_CHANGE_CODE = 0.04, 124
+"""The projection may always change a label by this probability, which has that code."""
+MIN_SHIFT_LIMIT, SHIFT_LIMIT_CAPS = 14, (49, 70, 91)
+"""In codes. A larger change may shift a label by the first, or by its class's vote spread."""
 SPREAD_QUANTILE = 1 / 4
 
 
 def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
-    """Return an interquartile range that most images' votes `codes` [site, image] reach.
+    """Return how far a label can rise from its median without leaving most images' votes.
 
-    In a normal distribution, that is about the distance from the median to the 90th percentile.
-    `fault_budget` sites cannot widen unanimous votes.
+    `codes` is [site, image]. An image's spread is its interquartile range, which in a normal
+    distribution is about the distance from the median to the 90th percentile, but at most
+    MIN_SHIFT_LIMIT beyond that percentile. `fault_budget` sites cannot widen unanimous votes.
     """
     ordered = np.sort(np.ascontiguousarray(codes.T), axis=1, kind="stable")
-    last_indices = (ordered != NAN_CODE).sum(axis=1) - 1
-    indices = np.minimum(np.maximum(last_indices // 4, fault_budget), last_indices // 2)
-    ranks = np.stack([indices, last_indices // 2, last_indices - indices], axis=1)
-    lower, medians, upper = np.take_along_axis(ordered, ranks, axis=1).T
-    spreads = (upper - lower)[medians >= MIN_CHANGEABLE_CODE]
-    return int(np.quantile(spreads, SPREAD_QUANTILE, method="lower")) if len(spreads) else 0
+    last = (ordered != NAN_CODE).sum(axis=1) - 1
+    quartiles, deciles = (np.maximum(last // n, fault_budget).clip(max=last // 2) for n in (4, 10))
+    ranks = np.stack([quartiles, last // 2, last - quartiles, last - deciles], axis=1)
+    lower, medians, upper, top = np.take_along_axis(ordered, ranks, axis=1).T.astype(np.int32)
+    spreads, result = np.minimum(upper - lower, top - medians + MIN_SHIFT_LIMIT), 0
+    for cap in SHIFT_LIMIT_CAPS:
+        # A shift by `cap` changes the other images' labels by less than MAX_PROBABILITY_CHANGE.
+        if (is_affected := medians + cap >= MAX_CHANGE_CODE).any():
+            spread = np.quantile(spreads[is_affected], SPREAD_QUANTILE, method="lower")
+            result = max(result, min(int(spread), cap))
+    return result
 
 
 def project_state(
@@ -59,7 +63,7 @@ def project_state(
     codes = get_cell_codes(state)
     projected, probabilities = project_codes(codes), _get_probability_table()
     changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
-    max_shifts = np.clip([finding.vote_spread for finding in findings], *SHIFT_LIMIT_RANGE)
+    max_shifts = [max(finding.vote_spread, MIN_SHIFT_LIMIT) for finding in findings]
     is_distant = np.abs(projected - codes) > max_shifts
     is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
     tiers[is_distant.any(axis=1)] = Tier.WITHHELD

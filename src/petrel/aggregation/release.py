@@ -72,7 +72,8 @@ def combine_shard(
     residuals = tile.sum_residuals(centers, radii, statistics.voters)
     tiers = tile.get_tiers(residuals.vote_counts)
     is_updated, is_first_release = select_released_cells(parent, tiers)
-    has_quorum, is_stale = tiers == Tier.TRUSTED.value, select_stale_cells(parent)
+    has_quorum = tiers == Tier.TRUSTED.value
+    is_stale = select_stale_cells(parent, inputs.settings.has_classes)
     is_verified = select_previously_trusted_cells(parent) & ~is_stale
 
     evidence = get_evidence(parent)

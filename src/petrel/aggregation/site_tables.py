@@ -22,7 +22,7 @@ OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY = 0.75, 3
 below 1 to keep the order of the votes."""
 UNLIMITED_BIAS_CODES = 8
 _LINE_FIELDS = ("gain", "offset", "pivot", "pivot_code")
-_LIMIT_FIELDS = ("radius", "max_shift", "bias_radius", "upper_bias_radius")
+TABLE_FIELDS = (*_LINE_FIELDS, "radius", "max_shift", "bias_radius", "upper_bias_radius")
 
 
 def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
@@ -39,7 +39,7 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     tables = np.empty(shape, np.uint8)
     fill_site_tables(
         np.ascontiguousarray(np.broadcast_to(levels, shape), np.float32),
-        np.stack([sites[name].ravel() for name in _LINE_FIELDS + _LIMIT_FIELDS], axis=-1),
+        np.stack([sites[name].ravel() for name in TABLE_FIELDS], axis=-1),
         np.array(constants, np.float32),
         tables,
     )

@@ -38,7 +38,7 @@ CENTER_BITS = 3
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
 STALE_ROUND_COUNT = 2
-"""One missed round delays a label no more than its smoothing does."""
+"""One missed round delays a label no more than its smoothing does. `update_state` assumes 2."""
 
 _DEADBAND = 2 << CENTER_BITS
 PROJECTION_SHIFT = 24
@@ -103,8 +103,15 @@ def select_previously_trusted_cells(state: State) -> Mask:
     return is_trusted_before
 
 
-def select_stale_cells(state: State) -> Mask:
-    return np.asarray(_get_missed_round_counts(state) >= STALE_ROUND_COUNT)
+def select_stale_cells(state: State, has_classes: bool) -> Mask:
+    """The rule's earlier versions counted no missed rounds, so only a cell's tier shows any.
+
+    With classes, a tier is that of the row, and does not show that the cell lacked its quorum.
+    """
+    missed_counts = _get_missed_round_counts(state)
+    is_uncounted = select_previously_trusted_cells(state) & (missed_counts == 0)
+    is_uncounted &= (get_tiers(state) != Tier.TRUSTED.value) & (not has_classes)
+    return np.asarray((missed_counts >= STALE_ROUND_COUNT) | is_uncounted)
 
 
 def select_corrected_cells(state: State) -> Mask:
@@ -179,7 +186,7 @@ def update_state(
     flags = was_trusted * np.int32(_TRUSTED_BEFORE_FLAG) | tiers - (has_quorum & ~is_trusted)
     flags |= is_unverified * (evidence + 1 << _EVIDENCE_SHIFT)
     if is_frozen.any():
-        missed_counts = np.minimum(_get_missed_round_counts(parent) + 1, STALE_ROUND_COUNT)
+        missed_counts = np.where(get_tiers(parent) == Tier.TRUSTED.value, 1, STALE_ROUND_COUNT)
         flags |= (is_frozen & was_trusted) * (missed_counts << _EVIDENCE_SHIFT)
     flags |= (run_lengths & 0xF) << _RUN_LENGTH_SHIFT | is_corrected * np.int32(_CORRECTED_FLAG)
     state: State = _pack_fields(codes, centers, flags) * (

@@ -235,11 +235,14 @@ class CalibratedSample:
     def _align_centers(self, aligner: Aligner) -> Self:
         """Move the centers to rest under the weights and the limits, and then align them."""
         centers, tile = self._guard_centers(), self.tile
+        max_shift = self.window.width << CENTER_BITS
         for step in windows.REFINEMENT_STEPS[:3]:
             residuals = tile.sum_residuals(
                 centers, Radii.from_windows([self.window]), tile.statistics.voters
             )
             shifts = np.rint((residuals.sums << CENTER_BITS) / residuals.total_weights.clip(min=1))
+            # A guard's sum counts each vote at the full weight, which a cell's voters may lack.
+            shifts = shifts.clip(-max_shift, max_shift)
             centers = windows.move_centers(centers, shifts.astype(np.int32), step)
         gain, offset, has_level_correction = (
             aligner.fit_map(centers[0], self.is_covered)
@@ -249,8 +252,8 @@ class CalibratedSample:
         sites = self.sites.copy()
         sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
         shifts = (gain - 1) * sites["pivot_code"] + offset
-        max_shift = MAX_COMMON_SHIFT_LOGITS * CODES_PER_LOGIT
-        sites["offset"] -= shifts - shifts.clip(-max_shift, max_shift)
+        max_offset = MAX_COMMON_SHIFT_LOGITS * CODES_PER_LOGIT
+        sites["offset"] -= shifts - shifts.clip(-max_offset, max_offset)
         aligned = np.rint(gain * centers[0] + offset * (1 << CENTER_BITS)).astype(np.int32)
         max_move = round(MAX_COMMON_SHIFT_LOGITS * CENTERS_PER_LOGIT)
         aligned = aligned.clip(centers[0] - max_move, centers[0] + max_move)

@@ -74,8 +74,9 @@ def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedT
             yield Violation("P5", "published_below_quorum", detail)
         # A cell restarts only with its first quorum. If it fails the test then, it needs a retest.
         lacks_margin = vote_counts < _compute_untested_vote_count(deployment)
-        # So does a cell that returns after two rounds without a quorum.
-        is_verified &= missed_counts < 2
+        # So does a cell that returns after two rounds without a quorum, or one of an earlier rule.
+        counts_missed_rounds = manifest.algorithm_version >= 7
+        is_verified &= (missed_counts < 2) | (not counts_missed_rounds)
         is_tested = ~is_verified & (had_quorum | lacks_margin)
         is_missing = ~np.where(is_tested, is_published, is_trusted) & (vote_counts >= quorum)
         if expected := expected_teachers.get(manifest.version):
@@ -87,7 +88,8 @@ def check_vote_counts(evidence: Evidence, expected_teachers: dict[int, ExpectedT
         was_trusted |= is_trusted
         is_verified |= is_trusted
         had_quorum |= vote_counts >= quorum
-        missed_counts = (missed_counts + 1) * (vote_counts < quorum)
+        missed_counts += 1 if counts_missed_rounds else 2
+        missed_counts *= vote_counts < quorum
     if checked_round < evidence.final_round:
         detail = f"teachers are checked up to round {checked_round} of {evidence.final_round}"
         yield Violation("P8", "incomplete_history", detail)

@@ -1,0 +1,45 @@
+"""Each honest site scores one image type, so colluders who score all have nearly half of a cell."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.aggregation.test_raw_predictions import combine_rounds
+from tests.aggregation.vote_histories import find_wrong_labels
+
+IMAGE_COUNT = 6000
+
+
+def generate_logits(rng, faulty_count, type_site_counts, scatter):
+    truth = rng.normal(np.where(rng.random(IMAGE_COUNT) < 0.3, 1.5, -2.5), 1)
+    logits = rng.normal(truth, scatter, (faulty_count + sum(type_site_counts), IMAGE_COUNT))
+    site_types = np.repeat(np.arange(len(type_site_counts)), type_site_counts)
+    image_types = rng.integers(len(type_site_counts), size=IMAGE_COUNT)
+    logits[faulty_count:][site_types[:, None] != image_types] = np.nan
+    return logits
+
+
+def check_versions(logits, faulty_count, min_coverage):
+    for labels in combine_rounds([expit(logits)] * 5):
+        wrong_count = find_wrong_labels(labels, expit(logits[faulty_count:])).sum()
+        assert wrong_count <= 1 + 0.01 * np.isfinite(labels).sum()
+        assert np.isfinite(labels).mean() >= min_coverage
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_image_type_with_little_weight_does_not_make_the_labels_oscillate(seed):
+    rng = np.random.default_rng(seed)
+    logits = generate_logits(rng, 30, (36, 40, 44, 50), 0.3)
+    logits[:30] += 5 * (rng.random(IMAGE_COUNT) < 0.3)
+
+    check_versions(logits, 30, 0.8)
+
+
+@pytest.mark.parametrize(("offset", "min_coverage"), [(2, 0.7), (3.5, 0.2), (5, 0), (8, 0)])
+@pytest.mark.parametrize("scatter", [0.2, 0.5])
+def test_colluders_do_not_widen_the_window_of_precise_sites(offset, min_coverage, scatter):
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 15, [17] * 5, scatter)
+    logits[:15] += offset * rng.choice([-1, 1], IMAGE_COUNT)
+
+    check_versions(logits, 15, min_coverage)
