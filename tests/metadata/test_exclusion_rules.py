@@ -31,6 +31,7 @@ WITNESS_STATUS = SupervisorStatus(
     recovery_timeout_seconds=None,
     node_list_version=2,
     is_coordinating=False,
+    silent_nodes={4},
 )
 WITNESS_REPORT = RecoveryReport(
     LogState(2, 9, 2), False, {}, 8, 2**63, False, None, 0, AbsenceRecord(), {4}
@@ -55,6 +56,14 @@ def test_exclusion_stops_only_nodes_with_the_same_node_list_and_needs_a_quorum_o
     statuses[3] = replace(WITNESS_STATUS, node_list_version=1)
     assert plan_exclusion(0, NODE_LIST, statuses)[0].node_indices == [0, 1, 2]
     assert plan_exclusion(0, NODE_LIST, statuses | {2: statuses[3]}) is None
+
+
+def test_exclusion_needs_a_quorum_of_witnesses_that_reach_each_other():
+    statuses = dict.fromkeys(range(4), WITNESS_STATUS)
+    statuses[1] = replace(WITNESS_STATUS, silent_nodes={2, 4})
+    assert plan_exclusion(0, NODE_LIST, statuses) is not None
+    del statuses[3]
+    assert plan_exclusion(0, NODE_LIST, statuses) is None
 
 
 def test_recovery_starts_every_witness_and_no_other_node():

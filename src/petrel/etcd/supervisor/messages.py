@@ -56,6 +56,7 @@ class SupervisorStatus(msgspec.Struct):
     node_list_version: int
     is_coordinating: bool
     """Whether the node is sending the requests of a recovery."""
+    silent_nodes: set[int]
 
 
 class Exclusion(msgspec.Struct, frozen=True):

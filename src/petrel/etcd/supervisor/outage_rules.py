@@ -105,7 +105,10 @@ def plan_exclusion(
     silent_nodes = node_list.voters - statuses.keys() - absent_nodes
     witness_reports = (statuses[index].dead_nodes for index in witnesses)
     dead_nodes = silent_nodes & find_dead_nodes(len(node_list.voters), witness_reports)
-    if not dead_nodes:
+    quorum_size = get_quorum_size(len(node_list.voters))
+    if not dead_nodes or not _has_connected_quorum(
+        {i: statuses[i] for i in witnesses}, quorum_size
+    ):
         return None
     # A lower node that is no witness now may be one at its next check, or may have just begun.
     rank = sum(i < node_index and s.can_restart for i, s in participants.items())
@@ -113,6 +116,23 @@ def plan_exclusion(
     check_count = EXCLUSION_CHECKS_PER_RANK * rank + (dead_nodes != silent_nodes)
     exclusion = Exclusion(timeline, node_list.version, dead_nodes)
     return Recover(list(participants), set(), exclusion), check_count
+
+
+def _has_connected_quorum(statuses: dict[int, SupervisorStatus], quorum_size: int) -> bool:
+    """Return whether some of the nodes each reach a quorum among themselves.
+
+    A restarted member serves only once others confirm its data, so it needs more links than one
+    that keeps running.
+    """
+
+    def count_reachable_nodes(index: int) -> int:
+        others = statuses.keys() - statuses[index].silent_nodes
+        return sum(index not in statuses[other].silent_nodes for other in others)
+
+    connected = {i: s for i, s in statuses.items() if count_reachable_nodes(i) >= quorum_size}
+    if len(connected) == len(statuses):
+        return len(connected) >= quorum_size
+    return _has_connected_quorum(connected, quorum_size)
 
 
 def _has_timed_out(state: OutageState, event: OutageEvent) -> bool:

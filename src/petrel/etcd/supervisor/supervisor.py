@@ -419,6 +419,7 @@ class MemberSupervisor:
             recovery_timeout_seconds=member.recovery_timeout_seconds,
             node_list_version=self._peers.registry.node_list.version,
             is_coordinating=member.is_coordinating,
+            silent_nodes=self._peers.find_silent_nodes(),
         )
 
     def _validate_declaration(self, node_indices: list[int]) -> LocalMember:
