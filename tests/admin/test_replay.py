@@ -40,7 +40,7 @@ def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(t
                 teacher.labels, aggregator.get_labels(include_provisional=True)
             )
 
-        def replay_round():
+        def replay_round(has_quorum=True):
             uploads = [(network.credentials[index], each) for index, each in predictions.items()]
             publish_round(network.operator, uploads)
             number = aggregator.round_number + 1
@@ -48,7 +48,7 @@ def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(t
             pair = read_secrets(cluster.get_node_directory(0)).pairs[number >= FIRST_ROTATED_ROUND]
             aggregator.secret = bytes.fromhex(pair.cluster_secret)
             aggregator.combine_round(predictions, fault_budgets=inputs["fault_budgets"])
-            assert np.isfinite(aggregator.get_labels(include_provisional=True)).any()
+            assert np.isfinite(aggregator.get_labels(include_provisional=True)).any() == has_quorum
             check_labels()
             return inputs["fault_budgets"]
 
@@ -57,7 +57,7 @@ def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(t
         run_command(path, "site", "revoke", "site-5", "site-6", "site-7")
         del predictions[5], predictions[6], predictions[7]
         run_command(path, "cluster", "rotate-keys", cluster.directory)
-        replay_round()
+        assert replay_round(has_quorum=False) == [2, 2]
         assert replay_round() == [1, 1]
 
         run_command(path, "site", "suspend", "site-4")

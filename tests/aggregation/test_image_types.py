@@ -6,6 +6,7 @@ from scipy.special import expit
 
 from tests.aggregation.test_raw_predictions import combine_rounds
 from tests.aggregation.vote_histories import find_wrong_labels
+from tests.expected_failures import expect_failure
 
 IMAGE_COUNT = 6000
 
@@ -43,3 +44,14 @@ def test_colluders_do_not_widen_the_window_of_precise_sites(offset, min_coverage
     logits[:15] += offset * rng.choice([-1, 1], IMAGE_COUNT)
 
     check_versions(logits, 15, min_coverage)
+
+
+@expect_failure("colluders who scatter independently widen the support test's radius")
+def test_scattered_colluders_get_no_wrong_labels_among_precise_sites():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 15, [17] * 5, 0.2)
+    offsets = rng.choice([-5, 5], (15, IMAGE_COUNT))
+    offsets[:, ::50] = 5
+    logits[:15] += offsets
+
+    check_versions(logits, 15, 0)

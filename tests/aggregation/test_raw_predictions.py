@@ -401,6 +401,16 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
 
 
+def test_few_labels_of_a_flat_finding_follow_their_votes_within_18_rounds(rng):
+    after = rng.normal(rng.normal(-7, 0.05, 8000), 0.025, (60, 8000))
+    before, targets = after.copy(), list_unsampled_images(8000)[::300]
+    before[:, targets] = 0
+
+    *_, labels = combine_rounds([expit(before)] * 3 + [expit(after)] * 18)
+
+    assert find_wrong_labels(labels, expit(after)).sum() == 0
+
+
 def test_few_labels_of_a_flat_finding_mostly_follow_their_votes_within_18_rounds(rng):
     """By the noise, about 6% of the 20 labels need longer, so this counts four runs."""
     late_count = 0
