@@ -19,7 +19,7 @@ The version keys the noise, so every figure also has other noise. The closed loo
 | Open loop, seed 606, `skill`, `records` and `cohorts`: AUROC below the oracle, worst attack | 0.0087, 0.0098, 0.0071 | 0.0101, 0.0109, 0.0071 |
 | The same without an attack, below the better baseline | 0.0010, 0.0113, 0.0021 | 0.0010, 0.0114, 0.0020 |
 | The same, average precision on `skill` | 0.021 | 0.031 |
-| Closed loop, seed 606, 13 honest populations: teacher's AUROC | | From 0.0016 lower to 0.0000 higher |
+| Closed loop, seed 606, 13 honest populations: teacher's AUROC | | Up to 0.0016 lower |
 | Closed loop, 49 scenarios: withheld labels | | None |
 | Closed loop, ever harder attack on few images: worst 10 rounds over a median's | 0.86 | 1.26 |
 | The same, the six other attacks on few images | 0.17 to 0.56 | 0.04 to 0.51 |
