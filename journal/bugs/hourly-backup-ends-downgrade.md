@@ -15,6 +15,8 @@ the files and the combining rule can change without that.
 command of an earlier release, but that would end them too.
 
 **Open.** The command of 0.5.0 or earlier still replaces the index, so the manual says to upgrade the backup machine first.
+The script that found the bug runs the command of 0.4.0, and so still shows it, as does the expected failure of
+`test_earlier_command_keeps_the_backup_from_before_an_upgrade`.
 
 **Cost.** The superseded files of one index, including pruned ones, stay until that index is deleted or replaced.
 

@@ -20,3 +20,5 @@ version is older if the task published and closed after the backup. The records 
 permanent 503 would affect every closed task.
 
 **Tests.** `tests/admin/test_latest_version.py`. Its first three tests fail on 0.5.0, and the last is expected to fail.
+The restore in `tests/faults/test_several_tasks.py` ended with plain reads of the latest version, which this fix refuses.
+It now requires the 503 on every node and in every task, and then makes the same reads with the SDK's `User-Agent`.

@@ -175,6 +175,12 @@ def test_promises_hold_in_each_task_through_a_rotation_a_node_change_and_a_resto
         await require_recovery(runs)
         await asyncio.gather(*map(publish_last_uploads, runs.values()))
         await restore_cluster(default)
+        for run in runs.values():
+            for node in default.nodes:
+                read = await run.recorder.read_latest(run.sender.choose_site(), node.index)
+                assert read.status == 503, str(read)
+            # The final reads then get the restored latest version, and the checker tests it.
+            run.recorder.default_headers["User-Agent"] = "petrel"
 
     faults = [("chest", "erase_disks", "upload"), ("skin", "cut_cluster_power", "close")]
     check_tasks(tmp_path, faults, change_cluster)

@@ -9,6 +9,7 @@ import pytest
 
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import read_credentials
+from tests.expected_failures import expect_failure
 from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, select_formats
 from tests.upgrade.stored_data import StoredData
 
@@ -97,3 +98,17 @@ def test_backups_after_an_upgrade_keep_the_last_one_of_the_release(tmp_path, rel
         cluster.wait_until_ready()
 
         assert cluster.get_body(0, "/v1/teachers/1/labels.npy") == expected
+
+
+@expect_failure("the command of an earlier release does not compare the releases of two indices")
+@select_formats(4)
+def test_earlier_command_keeps_the_backup_from_before_an_upgrade(tmp_path, release):
+    backup_path = tmp_path / "backup"
+    with ReleasedCluster(tmp_path, release, node_count=1) as cluster:
+        cluster.run_operator_command(release.python, "backup", "create", backup_path)
+        expected = (backup_path / "index.json").read_bytes()
+        cluster.upgrade_nodes()
+
+        cluster.run_operator_command(release.python, "backup", "create", backup_path)
+
+    assert any(path.read_bytes() == expected for path in backup_path.glob("*.json"))

@@ -30,6 +30,7 @@ class Recorder:
         self.progress = Progress()
         self.endpoints_version = None
         """The highest one announced, which each request presents. None presents nothing."""
+        self.default_headers = {}
         self.ssl_context = ssl.create_default_context(cadata=deployment.ca_certificate)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.ssl_context, limit=0),
@@ -47,6 +48,7 @@ class Recorder:
         )
         tokens = {OPERATOR: self.deployment.admin_token, **self.deployment.site_tokens}
         headers = {"Authorization": f"Bearer {tokens[operation.site]}", **(headers or {})}
+        headers = self.default_headers | headers
         if self.endpoints_version:
             headers[ENDPOINTS_HEADER] = str(self.endpoints_version)
             operation.endpoints_version = self.endpoints_version
