@@ -25,6 +25,8 @@ new IDs would take over half of the validation images, these now stay, with a wa
 new directory. Without a record, every absent file also counted as lost, which stopped sites whose
 tables had always listed some; the earlier release's cache now says which files it read. Several
 customary patient columns, or one with gaps, give a warning instead of a new refusal.
+A second model emptied only the positives, with ten images per positive patient, and `best/` fell from
+an AUROC of 0.96 to 0.46. The rule now also applies to each finding's positives and negatives.
 
 **Cost.** A load reads the private images' cache entries twice. The record has up to 24 bytes per
 image. A site that deletes most of a finding's images must delete their rows too.

@@ -124,6 +124,22 @@ def test_added_patient_column_does_not_empty_the_validation_part(site, has_recor
     assert any("both training and validation" in each for each in site.model.warnings)
 
 
+@pytest.mark.parametrize("has_record", [True, False])
+def test_added_patient_column_does_not_remove_the_validation_positives(site, has_record):
+    site.patient_ids = site.paths
+    site.labels = site.labels.astype(float)
+    site.labels[np.flatnonzero(site.labels[:, 0])[40:], 0] = np.nan
+    site.labels[:, 1:] = np.nan
+    site.restart_agent()
+    expected = site.distill_teacher()
+    if not has_record:
+        site.imitate_release_0_5()
+    site.patient_column = "MRN"
+    site.patient_ids = np.where(site.labels[:, 0] == 1, "repeated", site.paths)
+    assert site.restart_agent() == site.restart_agent() == expected
+    assert any("both training and validation" in each for each in site.model.warnings)
+
+
 def test_images_that_release_0_5_never_read_are_not_lost(site):
     site.move_images(range(60, IMAGE_COUNT), "archive", "offline")
     expected = site.restart_agent()

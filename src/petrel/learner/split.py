@@ -77,10 +77,7 @@ class SplitRecord:
         is_training = expand_to_groups(was_trained) | (
             expand_to_groups(has_training_id) & ~expand_to_groups(was_validated)
         )
-        if 2 * (is_training & was_validated).sum() > was_validated.sum():
-            # New patient IDs have joined most of them to training images. The rest could not
-            # reveal a collapse, so they stay, and the learner warns.
-            is_training &= ~was_validated
+        is_training &= ~_select_retained_rows(table, was_validated, is_training)
         is_training, is_validation = is_training & is_readable, ~is_training & is_readable
         self._add_keys(
             training_images=image_keys[is_training],
@@ -123,6 +120,18 @@ def _group_rows(patient_keys: Keys, image_keys: Keys, is_readable: Mask) -> NDAr
     edges = patients[is_readable], images[is_readable]
     graph = coo_array((np.ones(is_readable.sum()), edges), shape=(len(keys) + 1,) * 2)
     return np.asarray(connected_components(graph, directed=False)[1][patients])
+
+
+def _select_retained_rows(table: LabelTable, was_validated: Mask, is_training: Mask) -> Mask:
+    """Return the validation rows that stay, although new patient IDs join them to training rows.
+
+    If over half of all rows, or of a finding's positives or negatives, moved to training, the rest
+    could not reveal a collapse. The learner warns of the shared patients.
+    """
+    subsets = np.column_stack([was_validated, table.labels == 0, table.labels == 1])
+    subsets &= was_validated[:, None]
+    is_depleted = 2 * subsets[is_training].sum(axis=0) > subsets.sum(axis=0)
+    return np.asarray(subsets[:, is_depleted].any(axis=1))
 
 
 def _check_lost_rows(table: LabelTable, is_lost: Mask) -> None:
