@@ -19,3 +19,9 @@ from `get_dummies(drop_first=True)`. Only the site knows which of the two its ta
 `test_each_form_of_a_table_gives_the_same_classes`, and
 `test_finished_model_votes_by_name_and_never_guesses_a_scale_or_an_order`. The last two expected
 the inference and the positional match, and now expect no label and a refusal.
+
+**What a second model found.** pandas' column `ER_-` was still read as `ER`, and `ER tumour` as
+`ER - tumour`, each with an AUROC of 0.04. Any final hyphen is now a sign, and so is one where another
+candidate has `+`. The first fix also took the hyphen of `Intra- and extrahepatic` for a sign; after three
+letters and before a conjunction, it is a separator again. The test is
+`test_sign_is_distinguished_from_a_separator`.

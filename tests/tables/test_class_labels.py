@@ -12,6 +12,7 @@ from petrel.client.predictions.validation import build_report
 from petrel.client.proxy_set import ProxySet
 from petrel.learner.labels import read_label_table
 from petrel.protocol.proxy_set import join_image_ids
+from petrel.tables.columns import find_value_name
 from petrel.tables.options import ColumnOptions, TableError
 
 CLASSES = ["none", "Mild", "very severe"]
@@ -90,6 +91,27 @@ def test_one_column_suffices_for_two_classes(read_labels):
 def test_name_without_its_sign_is_no_class(read_labels, header, cell, suffix):
     with pytest.raises(TableError, match=r"unmapped columns|unknown class"):
         read_labels(header, [cell] * 6, [f"ER+{suffix}", f"ER-{suffix}"])
+
+
+@pytest.mark.parametrize(
+    ("name", "findings", "expected_index"),
+    [
+        ("ER_-", ["ER"], None),
+        ("prob_ER_-", ["ER"], None),
+        ("ER", ["ER_-"], None),
+        ("ER_-", ["ER+", "ER-"], 1),
+        ("ER tumour", ["ER + tumour", "ER - tumour"], None),
+        ("er_-_tumour", ["ER + tumour", "ER - tumour"], 1),
+        ("ER tumour", ["ER- tumour"], None),
+        ("fracture_rib", ["Fracture - rib", "ER+"], 0),
+        ("grade-3", ["Grade 3", "Grade 3+"], 0),
+        ("intra_and_extrahepatic", ["Intra- and extrahepatic"], 0),
+        ("HPV and smoker", ["HPV+ and smoker", "HPV- and smoker"], None),
+        ("ER and PR+", ["ER- and PR+"], None),
+    ],
+)
+def test_sign_is_distinguished_from_a_separator(name, findings, expected_index):
+    assert find_value_name(name, findings) == expected_index
 
 
 def test_distributions_are_valid_with_rounding_and_abstentions():

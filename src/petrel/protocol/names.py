@@ -7,8 +7,10 @@ from collections.abc import Iterable, Sequence
 from petrel.protocol.errors import InvalidInputError
 
 UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
-NEGATIVE_SIGN = re.compile(r"(?<=[^\s_-])(-(?![^\W_]|-)|\s+-\s*$)")
-"""A hyphen that ends a word without joining it to another, as in `ER-`."""
+NEGATIVE_SIGN = re.compile(r"(?<=[^_-])(-(?![^\W_]|-)|[_-]*-$)")
+"""A hyphen that ends a word without joining it to another, or the name: `ER-` and `ER_-`."""
+SUSPENDED_HYPHEN = re.compile(r"(?<=[^\W\d_]{3})-(?=_(and|or|und|oder)_)")
+"""It is no sign, as in `intra- and extrahepatic`."""
 FORMULA_START = re.compile(r';[\s"]*[=+@-]')
 
 
@@ -22,8 +24,13 @@ def has_formula(name: str) -> bool:
 
 def normalize_name(name: str) -> str:
     """Ignore letter case, Unicode composition and the choice of word separator, but not a sign."""
-    name = NEGATIVE_SIGN.sub("\N{MINUS SIGN}", unicodedata.normalize("NFKC", name).casefold())
-    return re.sub(r"[\s_-]+", "_", name).strip("_")
+    name = NEGATIVE_SIGN.sub("\N{MINUS SIGN}", SUSPENDED_HYPHEN.sub("", _fold_spelling(name)))
+    return re.sub(r"[_-]+", "_", name).strip("_")
+
+
+def _fold_spelling(name: str) -> str:
+    """Like `normalize_name`, but keep each hyphen."""
+    return re.sub(r"[\s_]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
 
 
 def compose_name(name: str) -> str:
@@ -53,7 +60,22 @@ def find_name(name: str, candidates: Sequence[str]) -> int | None:
         return candidates.index(name)
     key = normalize_name(name)
     indices = [index for index, other in enumerate(candidates) if normalize_name(other) == key]
-    return indices[0] if len(indices) == 1 else None
+    if len(indices) != 1:
+        return None
+    if any(_has_positive_sign_at_separator(other, key) for other in candidates):
+        # Beside `ER + tumour`, the hyphen of `ER - tumour` is a sign.
+        is_equal = _fold_spelling(name) == _fold_spelling(candidates[indices[0]])
+        return indices[0] if is_equal else None
+    return indices[0]
+
+
+def _has_positive_sign_at_separator(name: str, key: str) -> bool:
+    """Whether `name` normalizes to `key` both without one of its `+` and with a hyphen for it."""
+    return any(
+        all(normalize_name(name[:index] + each + name[index + 1 :]) == key for each in " -")
+        for index, character in enumerate(name)
+        if character == "+"
+    )
 
 
 def match_findings(names: Sequence[str], findings: Sequence[str]) -> list[str]:
