@@ -19,9 +19,11 @@ by up to 0.9 from those of the same picture as an 8-bit PNG, without a warning.
 doubled a dark 16-bit RGB file; with several channels it now applies up to 14 bits if they are equal,
 and otherwise up to 12. Multiples of 257 always mean the whole range. The dropped text chunks could
 hold the orientation, so those are kept. Float Pixel Data has no Bits Stored.
+A second model found two more. A 12-bit maximum of 2,048 to 2,079 was clipped to 11 bits, so clipping now
+applies only at even or declared counts. High Bit 16 of 16 stored bits was refused, although no shift is possible.
 
 **What remains.** Without `sBIT`, a file does not state its bit count, so a 12-bit image whose
-maximum is below about 2,080 is still read as 11 bits, and is twice as bright. One bit count per data
+maximum is below 2,048 is still read as 11 bits, and is twice as bright. One bit count per data
 set would make an image's score depend on the other files, in the cache and in `petrel predict`.
 Dividing by the maximum has no steps, but brightens every image that is right today. Allowing only
 even counts halves the brightness of 11, 13 and 15 bits. None of the three was measured.

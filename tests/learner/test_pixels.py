@@ -104,6 +104,7 @@ ENCODERS = {
     "12-bit PNG with alpha": lambda: encode_16_bit_png([DEEP_GRADIENT * 16 + 8, OPAQUE]),
     "16-bit RGB PNG": lambda: encode_16_bit_png([DEEP_GRADIENT * 257] * 3),
     "PNG whose white is 4,096": lambda: encode_16_bit_png([np.rint(GRADIENT / 255 * 4096)]),
+    "High Bit 16 of 16": lambda: encode_dicom(DEEP_GRADIENT * 257, BitsStored=16, HighBit=16),
     "PNG with a large profile": lambda: encode_image(GRADIENT, icc_profile=bytes(2**21)),
     "irregular EXIF entry": lambda: encode_image(
         np.rot90(GRADIENT), "JPEG", quality=100, exif=ROTATED_EXIF_WITH_TEXT_RESOLUTION
@@ -204,6 +205,12 @@ def test_orientation_equals_that_of_pillow(orientation):
 def test_dark_16_bit_png_stays_dark(factor, chunks):
     content = encode_16_bit_png([DEEP_GRADIENT // 4 * factor], *chunks)
     assert np.abs(decode_image(content, SIZE)[..., 0].astype(int) - GRADIENT // 4).max() <= 1
+
+
+@pytest.mark.parametrize(("chunks", "expected_maximum"), [([], 129), ([b"sBIT\x0b"], 255)])
+def test_maximum_just_above_11_bits_needs_12_unless_declared(chunks, expected_maximum):
+    content = encode_16_bit_png([np.rint(GRADIENT / GRADIENT.max() * 2070)], *chunks)
+    assert abs(int(decode_image(content, SIZE).max()) - expected_maximum) <= 1
 
 
 @pytest.mark.parametrize(("divisor", "weights"), [(3, [1, 1, 1]), (8, [1, 1, 0])])

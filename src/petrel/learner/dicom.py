@@ -63,7 +63,9 @@ def _read_dataset(content: bytes) -> pydicom.Dataset:
         # The decoders fill the rest of a truncated stream with a constant.
         if JPEG_END_MARKER not in b"".join(generate_fragments(dataset.PixelData)):
             raise ValueError("the DICOM file's JPEG stream is truncated")
-    elif (high_bit := dataset.get("HighBit") or 0) >= (bit_count := dataset.get("BitsStored", 64)):
+    elif (bit_count := dataset.get("BitsStored", 64)) < dataset.BitsAllocated and (
+        high_bit := dataset.get("HighBit") or 0
+    ) >= bit_count:
         raise ValueError(f"the DICOM file's High Bit is {high_bit}; expected {bit_count - 1}")
     # Enhanced CT and MR images have their transforms in functional groups.
     for group_name in ("SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"):

@@ -55,8 +55,11 @@ def read_intensities(
     their count, only the maximum shows it.
     """
     values = _read_samples(image, content)
-    maximum = int(values.max() / (1 + MAX_OVERSHOOT))
-    bit_count = max(maximum.bit_length(), 8)
+    clipped_bit_count = max(int(values.max() / (1 + MAX_OVERSHOOT)).bit_length(), 8)
+    # Odd counts are rare, so a maximum of 2,070 is that of a dark image of 12 bits.
+    bit_count = int(values.max()).bit_length() if clipped_bit_count % 2 else clipped_bit_count
+    if any(name == b"sBIT" and chunk[8] == clipped_bit_count for name, chunk in chunks):
+        bit_count = clipped_bit_count
     if content[COLOR_TYPE_OFFSET] != GRAY:  # Cameras and editors use the whole range.
         has_color = values.ndim == 3 and np.ptp(values, axis=2).any()
         bit_count = 16 if bit_count > (12 if has_color else 14) else bit_count
