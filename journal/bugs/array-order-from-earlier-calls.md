@@ -37,7 +37,9 @@ for updates. A second model broke it with `proxy-set export --round`, and with a
 **Left.** The download requests of the 0.4.0 SDK equal those of 0.5.0, so a node cannot refuse them.
 
 **Cost.** Programs that uploaded a part's array without its ID must pass it. So must a job that only polls
-the newest set, after an update that keeps the shape.
+the newest set, after an update that keeps the shape. A model showed that one export thus stops the running
+jobs of a state directory. The refusal stays, because any of them may read the exported file, but the export
+now warns, and the update's procedure names the set first.
 
 **Reproductions.** The two scripts that upload an unnamed part now name it in their first round, or in every
 round where the array is right. Their checks are unchanged.

@@ -10,7 +10,7 @@ scores. The teacher's AUROC was 0.50 on its own images.
 cannot return a site to earlier images. A statement does not name its task.
 
 **Fix.** The directory stores one statement per task, and a task reads only its own. `fetch` replaces a
-file only if its task alone uses the directory, and has fetched that file. A task without any statement refuses a fetched
+file only if its task has fetched that file, and no other open task has signed other content for it. A task without any statement refuses a fetched
 directory, whose files it would otherwise read unverified.
 
 A statement of release 0.5.0 has no task, so it is not read. The first command that finds the directory's
@@ -21,6 +21,8 @@ per directory would refuse two tasks on the same images, which worked. Refusing 
 too once one task grew, and let any task overwrite a directory of 0.5.0; a second model found both.
 Requiring the new record then refused a corrected image in a directory of 0.5.0, so the state directory's
 record of the task's last fetch counts too. A shared directory keeps each task's index.
+Refusing whenever another task had a record blocked a correction that both had signed, as a third model found,
+so `fetch` now reads the other tasks' newest indexes before it replaces a file.
 
 **A wrong step.** The first version kept the transport in the object that is pickled for the worker
 processes. The test of an interrupted fetch caught that.

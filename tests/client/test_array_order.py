@@ -121,7 +121,8 @@ def test_variable_does_not_name_an_array_once_a_command_has_exported_another_set
     shell.environment["PETREL_PROXY_SET_ID"] = template.id
     np.save(tmp_path / "scores.npy", ordered.create_scores(template, 0))
     assert shell.run_petrel("validate", "scores.npy").returncode == 0
-    assert shell.run_petrel("proxy-set", "export", "--newest").returncode == 0
+    export = shell.run_petrel("proxy-set", "export", "--newest")
+    assert export.returncode == 0 and "must now name its set" in export.stderr
     refusal = shell.run_petrel("upload", "scores.npy")
     assert refusal.returncode == 1 and updated.id in refusal.stderr
     assert shell.run_petrel("upload", "scores.npy", "--proxy-set-id", template.id).returncode == 0

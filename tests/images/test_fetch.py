@@ -327,6 +327,35 @@ def test_corrected_image_replaces_its_file_without_a_record_of_the_task(
     assert published.fetch_images(path)["downloaded_count"] == 1
 
 
+@pytest.mark.parametrize("task", ["signing", "closing"])
+def test_corrected_image_replaces_a_shared_file_once_no_task_needs_the_earlier_one(
+    published, path, signed, tmp_path, task
+):
+    def sign_images(output, *options):
+        url = f"{published.root_url}/{output.name}"
+        published.run_operator("proxy-set", "set-images", output, "--url", url, *options)
+
+    published.run_operator("task", "add", task, "--proxy-set", published.output / "proxy-set.csv")
+    published.run_operator("task", "enrol", task, "site-0")
+    sign_images(published.output, "--task", task)
+    published.fetch_images(path)
+    published.fetch_images(path, "--task", task)
+    write_png(shutil.copytree(published.source, tmp_path / "source") / FIRST_ID, 1000)
+    create_set(tmp_path / "source", output := published.output.with_name(task))
+    sign_images(output)
+    assert f"the task {task}" in published.fetch_images(path, exit_code=1)
+    assert read_files(path) == read_files(published.source)
+
+    if task == "signing":
+        sign_images(output, "--task", task)
+    else:
+        published.run_operator("task", "close", task, "--yes")
+    assert published.fetch_images(path)["downloaded_count"] == 1
+    if task == "signing":
+        assert published.fetch_images(path, "--task", task)["downloaded_count"] == 0
+    assert read_files(path) == read_files(tmp_path / "source")
+
+
 def test_unreachable_new_index_comes_from_the_mirror_or_leaves_the_earlier_one(
     published, path, mirror, signed, tmp_path
 ):

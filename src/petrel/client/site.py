@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from msgspec.structs import replace
 
-from petrel.client.array_order import Enrolment
+from petrel.client.array_order import NAMING_REMEDY, Enrolment
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
     PredictionError,
@@ -179,8 +179,13 @@ class Client:
         proxy_set = self._enrolments.load_set(proxy_set_id)
         if default_id and default_shape == proxy_set.shape:
             self._other_set_id = proxy_set_id
-            if self._is_default_inherited:
+            if self._is_default_inherited and not self.state.read_other_set(default_id):
                 self.state.record_other_set(default_id, proxy_set_id)
+                logger.warning(
+                    "The proxy set %s has the shape of the one in %s, so each array upload with "
+                    "this state directory must now name its set: %s.",
+                    *(proxy_set_id, PROXY_SET_VARIABLE, NAMING_REMEDY),
+                )
         return proxy_set
 
     def get_enrolment(self) -> Enrolment:
@@ -218,12 +223,7 @@ class Client:
             document = json.dumps(json.loads(document)).encode()
         if (task := decode_document(document, Receipt).task) != self.task:
             try:
-                client = Client(
-                    self.transport.credentials,
-                    state_directory=self.state.shared_root.parent,
-                    ca_file=self._ca_file,
-                    task=task,
-                )
+                client = create_task_client(self, task)
             except InvalidInputError as error:
                 raise VerificationError(f"the receipt's task is invalid: {error}") from error
             with client:
@@ -387,3 +387,14 @@ class Client:
     def _deliver_teacher(self, teacher: Teacher) -> Teacher:
         self._history.record_delivery(teacher.manifest)
         return teacher
+
+
+def create_task_client(client: Client, task: str) -> Client:
+    """Return a client of the same site and state directory. Raises InvalidInputError."""
+    return Client(
+        client.transport.credentials,
+        state_directory=client.state.shared_root.parent,
+        ca_file=client._ca_file,
+        retry_seconds=client.transport.retry_seconds,
+        task=task,
+    )

@@ -98,9 +98,8 @@ class StateDirectory:
 
     def record_other_set(self, default_id: str, other_id: str) -> None:
         """Record that an array under the default `default_id` may have `other_id`'s order."""
-        if self.read_other_set(default_id) is None:
-            path = self.get_proxy_set_path(default_id).with_suffix(".other")
-            self.write_record(path, msgspec.Raw(msgspec.json.encode(other_id)))
+        path = self.get_proxy_set_path(default_id).with_suffix(".other")
+        self.write_record(path, msgspec.Raw(msgspec.json.encode(other_id)))
 
     def read_other_set(self, default_id: str) -> str | None:
         content = self.read_cache(self.get_proxy_set_path(default_id).with_suffix(".other"))

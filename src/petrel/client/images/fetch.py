@@ -18,7 +18,8 @@ from itertools import pairwise
 import urllib3
 from msgspec import Struct
 
-from petrel.client.errors import TransportError
+from petrel.client.enrolment import check_open_task
+from petrel.client.errors import TaskClosedError, TransportError
 from petrel.client.images.directory import FetchRecord, ProxyImages, find_image_directory
 from petrel.client.images.files import ImageError, format_listing
 from petrel.client.images.index import IndexedImage, Shard, decode_index, is_signed_content
@@ -26,10 +27,11 @@ from petrel.client.images.parallel import Result, pause_task, record_progress, r
 from petrel.client.images.static_server import RetryTimer, StaticServer
 from petrel.client.network.download import ProgressCallback, ignore_progress
 from petrel.client.proxy_set import fetch_proxy_set_info, load_proxy_set
-from petrel.client.site import Client
+from petrel.client.site import Client, create_task_client
 from petrel.client.state import delete_old_temporary_files
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.locks import LockTimeoutError, lock_file
+from petrel.protocol.errors import PetrelError
 
 DEFAULT_CONNECTION_COUNT = 8
 MAX_GAP_BYTES = 2**15
@@ -162,25 +164,48 @@ class _Fetcher:
     def _refuse_foreign_files(
         self, client: Client, needed: list[IndexedImage], stored_content: bytes
     ) -> None:
-        """A file may be replaced only if this task has fetched it, and no other one may use it."""
-        image_ids = {image.image_id for image in needed if os.path.lexists(self._get_path(image))}
+        """A file may be replaced only if this task has fetched it, and no other one needs it."""
+        digests = {i.image_id: i.sha256 for i in needed if os.path.lexists(self._get_path(i))}
         statements = self._images.read_statements(client.transport)
         if own := statements.pop(client.task, None):
-            has_fetched = is_signed_content(stored_content, own)
+            own_content = self._images.read_index(client.task, own) or b""
         else:  # Release 0.5.0 recorded a task's directory only in the state directory.
             has_fetched = find_image_directory(client) == self._images.path
-        if image_ids and has_fetched and not statements:
+            own_content = stored_content if has_fetched else b""
+        image_ids, origin = set(digests), f"were not fetched for the task {client.task}"
+        if digests:
             with suppress(ImageError):
-                stored_images = decode_index(stored_content).iterate_images()
-                image_ids.difference_update(image.image_id for image in stored_images)
+                own_images = decode_index(own_content).iterate_images()
+                image_ids.difference_update(image.image_id for image in own_images)
+            for task in statements:
+                if conflicting_ids := self._list_conflicting_ids(client, task, digests):
+                    image_ids, origin = set(conflicting_ids), f"may belong to the task {task}"
+                    break
         if image_ids:
-            origin = f"were not fetched for the task {client.task}"
-            origin = f"may belong to the task {min(statements)}" if statements else origin
             raise ImageError(
                 f"{self._directory} has files that differ from the proxy images of the same names, "
                 f"and {origin}; use another directory, or move or delete them:"
                 f"{format_listing(sorted(image_ids))}"
             )
+
+    def _list_conflicting_ids(
+        self, client: Client, task: str, digests: dict[str, str]
+    ) -> list[str]:
+        """Return the IDs for which `task`, unless it is closed, has signed another digest."""
+        images = ProxyImages(self._images.path)
+        try:
+            with create_task_client(client, task) as task_client:
+                check_open_task(task_client.transport)
+                images.refresh_index(task_client)
+        except TaskClosedError:
+            return []
+        except PetrelError:
+            return list(digests)
+        return [
+            file.image_id
+            for file in images.list_files(digests)
+            if file.sha256 and file.sha256.hex() != digests[file.image_id]
+        ]
 
     def _prepare_directory(self, needed: list[IndexedImage]) -> None:
         """Also delete the differing files, which a site's own program might otherwise read."""
