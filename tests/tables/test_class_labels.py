@@ -47,6 +47,7 @@ def read_labels(request, tmp_path):
         ("x", ["none", "Mild", "very severe", "none", "", ""], {"columns": {"x": "label"}}),
         ("class", ["0", "1.0", "2", "0.0", "", "nan"], {"classes": ["0", "1", "2"]}),
         ("none,mild,very severe", ["1,0,0", ",yes,", "0,0,1", "1,,0", "0,0,", "0,,"], {}),
+        ("none,mild,very severe", ["1,,", ",1,", ",,1", "1,0,0", ",,", ",,"], {}),
     ],
 )
 def test_each_form_of_a_table_gives_the_same_classes(read_labels, header, rows, options):
