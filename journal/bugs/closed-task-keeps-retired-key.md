@@ -16,7 +16,7 @@ A key is retired in every task once any task has switched from it. Rotating clos
 
 ## Cost
 
-If one task has switched and another really loses a version under the earlier key, that evidence is unconfirmed: it raises an alert and the numbers, but stops nothing. A task that has not switched still signs with the earlier key.
+If one task has switched and another really loses a version under the earlier key, a site's evidence is unconfirmed: it raises an alert and the numbers, but stops nothing. The first fix did the same to the witness's copy, and a model that tested it had a revoked site counted after a rollback. No token can write that copy, so it is judged by the task's own keys again (`test_witness_proves_each_rollback_of_a_task_that_has_not_switched_its_key`). A task that has not switched still signs with the earlier key.
 
 ## Test
 

@@ -12,7 +12,7 @@ Only the tasks in etcd read the witness, and each read only its own objects.
 
 ## Fix
 
-After its start, a node lists the cluster's objects. A manifest of an unknown task is a fork, unless it was published before the last recovery. That comparison needs no new record, because a recovery skips the round numbers up to the clock's. Deleting the object at the acknowledgement was rejected: a second return to the same snapshots would then go unnoticed.
+After its start, a node lists the cluster's objects. A manifest of an unknown task is a fork, unless it was published before the last recovery. The first fix dated that recovery by its round numbers, which skip at least to the clock's. A model that tested it took them far ahead of the clock with two restores, and the task was missed again, so a recovery now records its time. Deleting the object at the acknowledgement was rejected: a second return to the same snapshots would then go unnoticed.
 
 A site that presents such a manifest still gets 404, so without a witness only the other tasks' evidence reveals the rollback.
 

@@ -1,10 +1,15 @@
 """No recovery forgets a task's privacy loss, its closure, or a revocation that a node recorded."""
 
 import shutil
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from petrel.client.operator import OperatorClient
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata.records import LOST_TASKS
+from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
+from petrel.protocol.recovery.task_records import read_lost_tasks
 from petrel.server.reference_records import REVOKED_TOKENS_FILE
 from tests.admin.disk_copies import copy_disks, roll_back_without_evidence
 from tests.admin.operator_support import run_json_command, wait_until
@@ -48,6 +53,7 @@ def test_recovery_keeps_the_loss_of_a_lost_task_and_the_closure_of_another(netwo
     assert get_shared_loss(network)["cumulative_rho"] >= lost_rho >= rho
     tasks = network.operator.list_tasks()
     assert [(task.name, bool(task.closed_at)) for task in tasks[1:]] == [("skin", True)]
+    assert "task_recovery_skin" in [each.key for each in network.operator.get_status().problems]
     assert recovery == "rollback" or result["lost_tasks"] == ["chest"]
 
 
@@ -78,3 +84,14 @@ def test_restore_of_an_older_backup_keeps_a_revocation_that_only_the_node_record
 
     assert is_token_valid(alice)
     assert not is_token_valid(bob)
+
+
+def test_lost_task_is_charged_from_its_addition(network):
+    """The acknowledged task's last common version can be later than the rollback."""
+    run_operator_command(network, "task", "add", "skin", "--images=100", "--findings=1")
+    events, now = read_lost_tasks(network.cluster.directory, []), datetime.now(UTC)
+    end, rhos = now + timedelta(days=1), []
+    for start in (now, end):
+        charge_lost_tasks(transaction := Transaction(Snapshot()), events, start, end)
+        rhos.append(transaction.get_writes(LOST_TASKS)["skin"])
+    assert rhos[0] == rhos[1] > 0

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
-from petrel.protocol.signatures import sign_document
+from petrel.protocol.messages import Manifest
+from petrel.protocol.signatures import decode_document, find_signer, sign_document
 from petrel.provisioning import key_files
 from petrel.server.config import read_secrets
 from tests.admin.disk_copies import copy_disks, roll_back_without_evidence
@@ -87,16 +88,25 @@ def test_task_that_is_added_after_a_restore_and_two_rotations_has_no_fork(defaul
         assert not any(task.needs_recovery for task in default.operator.list_tasks())
 
 
-def test_acknowledgement_reinstates_a_key_that_was_only_staged_in_the_copy(default, monkeypatch):
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_acknowledgement_reinstates_a_key_that_was_only_staged_in_the_copy(
+    default, monkeypatch, is_finished
+):
     interrupt_rotation(default, monkeypatch, "default")
+    default.upload_round([0])
     copy_disks(default.cluster)
-    public_key = rotate_keys(default, "--continue")
+    public_key = list_pairs(default)[-1].public_key
+    if is_finished:  # The sites then see the new key in use, and refuse the earlier one.
+        rotate_keys(default, "--continue")
+        default.publish_round(range(1, 8))
+        default.upload_round()
     roll_back_without_evidence(default)
 
     run_operator_command(default, "teacher", "acknowledge-fork", "--declare", "--yes")
 
-    newest = default.operator.list_key_generations()[-1].signing_key
-    assert newest.public_key == public_key
-    assert newest.first_round == default.operator.get_current_round().round
     default.operator.confirm_recovery()
-    assert default.publish_round() > 1
+    if not is_finished:  # That round keeps its number and its key, like one during a rotation.
+        default.publish_round(range(1, 8))
+    default.publish_round()
+    body = default.operator.transport.send_request("GET", "/v1/teachers/latest").body
+    assert find_signer(body, decode_document(body, Manifest), [public_key]) == public_key

@@ -1,5 +1,6 @@
 """A configured witness either works or fails the status, and its requests delay nothing else."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -8,13 +9,14 @@ import pytest
 
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.witness_bucket import WitnessBucket
+from petrel.storage.buckets import Bucket
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
 from tests.admin.test_object_storage import configure_witness, server, store  # noqa: F401
-from tests.object_store import ACCESS_KEY, SECRET_KEY
+from tests.object_store import ACCESS_KEY, BUCKET, SECRET_KEY
 
 pytestmark = pytest.mark.slow
 
@@ -65,6 +67,9 @@ def test_status_fails_until_the_credentials_arrive(store, network, tmp_path, mon
 
 
 def test_witness_reveals_a_lost_task_once(store, network):  # noqa: F811
+    """The first fork takes the round numbers far ahead of the clock."""
+    arguments = "--declare", "--yes", "--last-lost-version", 10**9
+    run_operator_command(network, "teacher", "acknowledge-fork", *arguments)
     copy_disks(network.cluster)
     with TaskNetwork(network, "chest") as chest:
         chest.publish_round()
@@ -89,3 +94,28 @@ def test_node_that_cannot_verify_the_keys_of_the_witness_does_not_start(network,
     shutil.copytree(network.cluster.get_node_directory(0), path, ignore=omitted)
     with pytest.raises(ConfigError, match=r"witness_url needs .*public-ca\.crt"):
         WitnessBucket(NodeDirectory(path))
+
+
+def test_witness_proves_each_rollback_of_a_task_that_has_not_switched_its_key(store, network):  # noqa: F811
+    name = f"{network.operator.get_status().cluster_id}/chest.json"
+    bucket = Bucket(f"s3://{BUCKET}/witness")
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
+        network.publish_round()
+        copy_disks(network.cluster)
+        chest.publish_round()
+        wait_for_manifest(store, network, "chest")
+        wait_until(lambda: json.loads(bucket.read_object(name)[0])["version"] == 2)
+        for should_acknowledge in (True, False):
+            roll_back_disks(network.cluster)
+            assert wait_until(lambda: chest.operator.get_status().fork, 60).seen_version == 2
+            if not should_acknowledge:
+                break
+            for task in ("chest", "default"):
+                run_operator_command(
+                    network, "teacher", "acknowledge-fork", "--yes", "--task", task
+                )
+            network.cluster.kill_node(0)
+            network.cluster.start_node(0)
+            run_operator_command(network, "status", "--wait", 120)

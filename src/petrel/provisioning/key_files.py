@@ -147,7 +147,9 @@ def present_newest_key(cluster_path: Path, client: OperatorClient) -> None:
     """Let the cluster record a fork if it has lost the directory's newest rotation."""
     secrets = _read_complete_secrets(cluster_path, client.list_key_generations())
     if secrets.rotations:
-        client.stage_key(KeyStaging(newest_key=secrets.rotations[-1].public_key))
+        key, unfinished = secrets.rotations[-1].public_key, _read_unfinished_rotation(cluster_path)
+        is_committed = unfinished is None or unfinished.public_key != key
+        client.stage_key(KeyStaging(newest_key=key, is_newest_committed=is_committed))
 
 
 def prepare_next_pair(
@@ -202,8 +204,10 @@ def _find_pair(cluster_path: Path, generation: KeyGeneration) -> KeyPair:
     return next(pair for pair in pairs if pair.fingerprint == generation.fingerprint)
 
 
-def has_newest_pair(cluster_path: Path, client: OperatorClient) -> bool:
-    """Whether the task of `client` uses the directory's newest generation, now or from a round."""
-    fingerprints = {generation.fingerprint for generation in client.list_key_generations()}
+def commit_staged_pair(cluster_path: Path, client: OperatorClient) -> None:
+    """Continue a rotation that a lost history may have begun, unless the task is closed."""
+    [task] = (each for each in client.list_tasks() if each.name == client.task)
     rotations = read_newest_secrets(cluster_path).rotations
-    return not rotations or rotations[-1].fingerprint in fingerprints
+    used_keys = {key.public_key for key in task.successor_keys}
+    if rotations and rotations[-1].public_key not in used_keys and task.closed_at is None:
+        _commit_generation(cluster_path, client, prepare_next_pair(cluster_path, client))

@@ -120,8 +120,9 @@ def acknowledge_fork(
         node_changes.unmark_removed_nodes(
             cluster_path, [n.index for n in client.get_status().nodes]
         )
-        # A rotation that the cluster has only staged may have been completed in the lost history.
-        if report.fork.lost_key is not None or not key_files.has_newest_pair(cluster_path, client):
+        if report.fork.lost_key is None:
+            key_files.commit_staged_pair(cluster_path, client)
+        else:
             pair = key_files.prepare_next_pair(cluster_path, client, report.fork.lost_key)
             first_round = report.lost_history.last_round + 1
             generation = key_files.endorse_generation(cluster_path, pair, first_round, client.task)

@@ -1,5 +1,7 @@
 """Adding a task, which needs the cluster directory's authority."""
 
+from datetime import UTC, datetime
+
 from petrel.client.operator import OperatorClient
 from petrel.protocol.label_types import LABEL_SETTINGS, get_label_type
 from petrel.protocol.operator.tasks import FirstProxySet, NewTask, TaskDetails
@@ -22,7 +24,7 @@ def add_task(
     client: OperatorClient, name: str, proxy_set: ProxySetSource, settings: Settings
 ) -> TaskDetails:
     """Repeat it after an interruption. Raises PetrelError."""
-    cluster_path = client.get_cluster_directory()
+    cluster_path, started_at = client.get_cluster_directory(), datetime.now(UTC)
     task_path = get_task_directory(cluster_path, check_task_name(name))
     image_id_file, findings = proxy_set.image_id_file, proxy_set.findings
     first = FirstProxySet(
@@ -43,7 +45,7 @@ def add_task(
         task = client.add_task(NewTask(name, first, overrides, generation, label_type))
         spending = select_spending_settings(flatten_settings(settings))
         spending[CLASS_COUNT_SETTING] = len(findings) if settings.aggregation.has_classes else 1
-        record_privacy_event(task_path, PrivacyEvent(1, spending))
+        record_privacy_event(task_path, PrivacyEvent(1, spending, task_added_at=started_at))
     with client.connect_to_task(name) as task_client:
         if task_client.get_proxy_set().number == 0:
             task_client.update_proxy_set(

@@ -116,15 +116,17 @@ class ClusterKeys:
                 "operator must run `petrel teacher acknowledge-fork`"
             )
 
-    def classify_public_keys(self) -> dict[str, KeyState]:
+    def classify_public_keys(self, is_from_witness: bool = False) -> dict[str, KeyState]:
         """Return each known key's state. Only a lost history used an unused one in this task.
 
         A key is retired once any task has switched from it, since a closed or idle one never does.
+        No token can write to the witness, so for its copy only this task's switch counts.
         """
         pairs, used_pairs = list(self._pairs.values()), self._list_pairs()
+        snapshot = self._store.snapshot
         current_index = max(
             pairs.index(select_generation(self._list_pairs(view), get_newest_round(view).number))
-            for view in list_task_snapshots(self._store.snapshot)
+            for view in ([snapshot] if is_from_witness else list_task_snapshots(snapshot))
         )
         states: dict[str, KeyState] = {pair.public_key: "retired" for pair in pairs}
         for pair in pairs[current_index:]:

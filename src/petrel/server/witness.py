@@ -14,12 +14,13 @@ import structlog
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.cluster.task_views import list_task_names
-from petrel.metadata.records import KEYS
-from petrel.metadata.recovery.forks import declare_fork
-from petrel.metadata.recovery.high_water_marks import get_clock_number, get_last_lost_round
-from petrel.metadata.teachers.publication import get_latest_teacher
+from petrel.metadata.records import FORK, KEYS
+from petrel.metadata.recovery.forks import declare_fork, record_evidence
+from petrel.metadata.recovery.high_water_marks import precedes_last_recovery
+from petrel.metadata.teachers.publication import get_latest_teacher, get_latest_version
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.recovery.forks import Fork
 from petrel.protocol.signing_keys import SeenKey, SigningKey
 from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.server.config import NodeDirectory, find_issued_certificate
@@ -88,22 +89,23 @@ class Witness:
         for name in names.keys() - known_names:
             with suppress(FileNotFoundError, msgspec.DecodeError):  # A key is not a manifest.
                 manifest = msgspec.json.decode((await self._read_object(name))[0], type=Manifest)
-                # A recovery gives up the round numbers up to the clock's.
-                if get_clock_number(manifest.published_at) > get_last_lost_round(snapshot):
+                if not precedes_last_recovery(snapshot, manifest.published_at):
                     logger.error("task lost", lost_task=manifest.task, version=manifest.version)
-                    await self._declare_fork()
+                    fork = Fork(None, REPORTER, await self._handlers.fetch_fork_time())
+                    await self._store.run_transaction(record_evidence, fork)
 
     async def _update_copy(
         self,
         name: str,
-        check_copy: Callable[[bytes], Awaitable[None]],
+        check_copy: Callable[[bytes], Awaitable[bool]],
         get_latest: Callable[[], bytes | None],
     ) -> None:
-        """Raises BucketError, and ApiError without a quorum."""
+        """`check_copy` returns whether it must stay. Raises BucketError and ApiError."""
         content, etag = None, None
         try:
             content, etag = await self._read_object(name)
-            await check_copy(content)
+            if await check_copy(content):
+                return
         except FileNotFoundError:
             pass
         except (InvalidInputError, msgspec.DecodeError) as error:
@@ -124,7 +126,7 @@ class Witness:
         latest = get_latest_teacher(self._store.snapshot)
         return bytes(latest.manifest_json) if latest else None
 
-    async def _check_key(self, content: bytes) -> None:
+    async def _check_key(self, content: bytes) -> bool:
         key = msgspec.json.decode(content, type=SigningKey)
         authority = find_issued_certificate(self._node_path) or b""
         await self._store.read_snapshot()
@@ -134,16 +136,21 @@ class Witness:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
             raise InvalidInputError(str(error)) from error
+        return False
 
-    async def _check_manifest(self, content: bytes) -> None:
+    async def _check_manifest(self, content: bytes) -> bool:
+        """A lost version stays until a later one exists, as evidence for a second rollback."""
         try:
-            await self._handlers.present_manifest(content, REPORTER, REPORTER)
+            seen = await self._handlers.present_manifest(
+                content, REPORTER, REPORTER, is_from_witness=True
+            )
         except ApiError as error:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
             # No known key signed the copy, so the operator decides whether the fork is real.
-            await self._declare_fork()
-
-    async def _declare_fork(self) -> None:
-        now = await self._handlers.fetch_fork_time()
-        await self._store.run_transaction(declare_fork, REPORTER, now)
+            now = await self._handlers.fetch_fork_time()
+            await self._store.run_transaction(declare_fork, REPORTER, now)
+            # A proven fork skips round numbers, which can retire the key that proved it.
+            fork = self._store.snapshot.get(FORK)
+            return fork is not None and fork.seen_version > 0
+        return seen.is_lost and seen.version > get_latest_version(self._store.snapshot)

@@ -6,10 +6,13 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.access.enrolment import read_newest_round
-from petrel.metadata.recovery.forks import record_unknown_key
+from petrel.metadata.recovery.forks import record_evidence, record_unknown_key
+from petrel.metadata.recovery.high_water_marks import is_key_in_use
 from petrel.metadata.teachers.publication import require_single_history
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.operator.access import KeyGeneration, KeyStaging
+from petrel.protocol.recovery.forks import Fork
+from petrel.protocol.tasks import DEFAULT_TASK
 
 
 def record_first_generation(transaction: Transaction, generation: KeyGeneration) -> None:
@@ -21,6 +24,15 @@ def stage_key(transaction: Transaction, staging: KeyStaging, actor: str, now: da
     """Check the cluster directory's newest key, and announce a new one. Idempotent."""
     if staging.newest_key is not None:
         record_unknown_key(transaction, staging.newest_key, "the cluster directory", now)
+        default = transaction.select_task(DEFAULT_TASK)
+        default.require_unchanged(records.KEYS)
+        if (
+            staging.is_newest_committed
+            and transaction.snapshot.get_revision(records.FORK)
+            and not is_key_in_use(default.snapshot, staging.newest_key)
+        ):
+            fork = Fork(None, "the cluster directory", now, lost_key=staging.newest_key)
+            record_evidence(transaction, fork)
     if staging.new_key is not None:
         transaction.put(records.STAGED_KEYS, staging.new_key, True)
 

@@ -18,12 +18,13 @@ def charge_lost_tasks(
 ) -> None:
     """Record the loss of each task that the cluster lacks, unless a recovery has. Idempotent.
 
-    Such a task ran at most from `start` to `end`, or for `round_count` rounds.
+    Such a task ran for `round_count` rounds, or else from its addition or `start` until `end`.
     """
     for task, events in events_by_task.items():
         if transaction.get(records.TASKS, task) or transaction.get(records.LOST_TASKS, task):
             continue
         bound = bound_spending(Snapshot(), None, events)
         class_count = max([1, *(event.settings.get(CLASS_COUNT_SETTING, 1) for event in events)])
-        rho = class_count * bound.estimate_rho(round_count or bound.count_rounds(start, end))
+        first_time = min([start, *filter(None, (event.task_added_at for event in events))])
+        rho = class_count * bound.estimate_rho(round_count or bound.count_rounds(first_time, end))
         transaction.put(records.LOST_TASKS, task, float(rho))

@@ -41,6 +41,7 @@ def begin_recovery(
 ) -> None:
     """Give up the numbers of `lost` for ever, and continue under the random `history_id`."""
     transaction.put(records.LOST_HISTORIES, lost.record_name, lost)
+    transaction.put(records.LAST_RECOVERY, "", now)
     earlier_ids = transaction.get(records.HISTORY_IDS) or []
     transaction.put(records.HISTORY_IDS, "", [*earlier_ids, history_id])
     transaction.delete(records.FORK, "")
@@ -106,11 +107,8 @@ def acknowledge_fork(
     transaction.delete(records.UNCONFIRMED_FORK, "")
     start = lost.diverged_after or snapshot.get(records.FIRST_START) or CLOCK_EPOCH
     charge_lost_tasks(transaction, lost_tasks, start, now)
-    if fork.lost_key or generation:
-        _add_generation(transaction, generation, lost.last_round + 1)
     if fork.lost_key:
-        # Running nodes still compare that key with etcd, also if `generation` succeeds it.
-        transaction.put(records.STAGED_KEYS, fork.lost_key, True)
+        _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
     transaction.require_no_puts(records.ROUNDS)
     unfinished = [round_ for round_ in list_rounds(snapshot) if not round_.is_finished]
     # Receipts must count, so their round keeps its number, unless its keys may have leaked.
@@ -128,7 +126,7 @@ def acknowledge_fork(
     pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
     begin_recovery(transaction, lost, history_id, abandoned, pause, rule, now)
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
-    if generation:
+    if fork.lost_key and generation:
         details["public_key"] = generation.signing_key.public_key
     record_action(transaction, now, actor, "fork.acknowledge", history_id=history_id, **details)
 
@@ -141,8 +139,8 @@ def _has_update_after(snapshot: Snapshot, fork: Fork) -> bool:
     )
 
 
-def _add_generation(
-    transaction: Transaction, generation: KeyGeneration | None, first_round: int
+def _replace_lost_key(
+    transaction: Transaction, lost_key: str, generation: KeyGeneration | None, first_round: int
 ) -> None:
     generations = transaction.get(records.KEYS) or []
     if (
@@ -156,3 +154,5 @@ def _add_generation(
             f"{first_round}. Run `petrel teacher acknowledge-fork` with the cluster directory"
         )
     transaction.put(records.KEYS, "", [*generations, generation])
+    # Running nodes still compare that key with etcd, also if `generation` succeeds it.
+    transaction.put(records.STAGED_KEYS, lost_key, True)

@@ -42,6 +42,8 @@ class KeyStaging(Request, frozen=True):
 
     newest_key: Sha256 | None = None
     new_key: Sha256 | None = None
+    is_newest_committed: bool = False
+    """Whether the directory has finished that rotation, so a fork must not leave it staged."""
 
 
 class AuditEntry(Struct, frozen=True):

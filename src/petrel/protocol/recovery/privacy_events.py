@@ -6,8 +6,9 @@ it. Each event is a file named by its content, so a repeated command records it 
 
 import hashlib
 from collections.abc import Mapping
+from datetime import datetime
 from pathlib import Path
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -35,6 +36,7 @@ class PrivacyEvent(msgspec.Struct, frozen=True, omit_defaults=True):
     settings: dict[str, float] = {}
     is_early_close: bool = False
     retracted_version: int | None = None
+    task_added_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
 
 
 class _EventFile(msgspec.Struct):

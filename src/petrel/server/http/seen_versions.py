@@ -58,7 +58,9 @@ class SeenVersionHandlers:
         body = await read_json_body(request, MAX_SITE_BODY_BYTES)
         return await self.present_manifest(body, caller.name, "this site")
 
-    async def present_manifest(self, body: bytes, reporter: str, holder: str) -> SeenVersion:
+    async def present_manifest(
+        self, body: bytes, reporter: str, holder: str, is_from_witness: bool = False
+    ) -> SeenVersion:
         """`reporter` is for the fork's record, and `holder` for the error message."""
         manifest = _decode_document(body, Manifest, self.store.task)
         # The read must follow the body, whose version may be newer than the request's headers.
@@ -68,7 +70,8 @@ class SeenVersionHandlers:
             return SeenVersion(manifest.version, is_lost=False)
         fork = Fork(manifest, reporter, await self.fetch_fork_time())
         subject = f"{holder} saw version {manifest.version}"
-        return SeenVersion(manifest.version, await self._record_loss(body, manifest, fork, subject))
+        is_lost = await self._record_loss(body, manifest, fork, subject, is_from_witness)
+        return SeenVersion(manifest.version, is_lost)
 
     @route(
         "POST",
@@ -123,10 +126,17 @@ class SeenVersionHandlers:
             )
         return key
 
-    async def _record_loss(self, body: bytes, document: Document, fork: Fork, subject: str) -> bool:
+    async def _record_loss(
+        self,
+        body: bytes,
+        document: Document,
+        fork: Fork,
+        subject: str,
+        is_from_witness: bool = False,
+    ) -> bool:
         """Return `is_lost` for a document that the cluster lacks, or raise the evidence's error."""
         snapshot = self.store.snapshot
-        states = self.keys.classify_public_keys()
+        states = self.keys.classify_public_keys(is_from_witness)
         if (signer := find_signer(body, document, states)) is None:
             fork, is_lost = replace(fork, is_confirmed=False), forks.is_acknowledged(snapshot, fork)
         elif is_in_lost_page(snapshot, fork.seen_version):

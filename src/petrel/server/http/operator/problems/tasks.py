@@ -24,8 +24,6 @@ from petrel.server.http.operator.problems.rounds import MAX_PUBLICATION_DELAY
 
 def find_task_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     for task in status.tasks:
-        if task.closed_at:
-            continue
         if task.needs_recovery and task.name != status.task:
             yield ClusterProblem(
                 f"task_recovery_{task.name}",
@@ -35,7 +33,7 @@ def find_task_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
                 "Each task is recovered separately. Its status has the steps.",
                 [f"petrel status --task {task.name}"],
             )
-        elif not task.has_newest_keys and not task.needs_recovery:
+        elif not (task.has_newest_keys or task.needs_recovery or task.closed_at):
             yield ClusterProblem(
                 f"task_keys_{task.name}",
                 "warning",
