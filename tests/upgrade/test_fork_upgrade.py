@@ -54,7 +54,11 @@ def test_unconfirmed_fork_keeps_its_shifted_schedules_and_the_released_sdk(tmp_p
         acknowledged = run_operator_command("teacher", "acknowledge-fork")
         number, version = acknowledged["last_round"] + 1, acknowledged["last_version"] + 1
         np.save(tmp_path / "scores.npy", create_predictions(number, 0))
-        cluster.run_command(python, cluster.get_site_path(0), "upload", tmp_path / "scores.npy")
+        arguments = cluster.get_site_path(0), "upload", tmp_path / "scores.npy"
+        assert (
+            "Upgrade the Petrel SDK" in cluster.run_command(python, *arguments, check=False).stderr
+        )
+        cluster.run_command(sys.executable, *arguments)
         cluster.upload_sites(number, range(1, SITE_COUNT))
         cluster.end_round(number, "close")
         labels = cluster.wait_for_labels(version)
