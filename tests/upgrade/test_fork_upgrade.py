@@ -58,7 +58,7 @@ def test_unconfirmed_fork_keeps_its_shifted_schedules_and_the_released_sdk(tmp_p
         assert (
             "Upgrade the Petrel SDK" in cluster.run_command(python, *arguments, check=False).stderr
         )
-        cluster.run_command(sys.executable, *arguments)
+        cluster.run_command(sys.executable, *arguments, "--proxy-set-id", cluster.proxy_set_id)
         cluster.upload_sites(number, range(1, SITE_COUNT))
         cluster.end_round(number, "close")
         labels = cluster.wait_for_labels(version)
