@@ -78,7 +78,8 @@ Each entry records one design decision: the problem, every option with its numbe
 
 ## The combining rule
 
-- [Version 6 of the combining rule](combining-version-6.md)
+- [Version 7 of the combining rule](combining-version-7.md)
+- [Version 6 of the combining rule](combining-version-6.md). **Partly superseded** by [combining-version-7.md](combining-version-7.md)
 - [Version 5 of the combining rule](combining-version-5.md). **Partly superseded** by [combining-version-6.md](combining-version-6.md)
 - [Version 4 of the combining rule](combining-version-4.md). **Partly superseded** by [combining-version-5.md](combining-version-5.md)
 - [Version 3 of the combining rule](combining-version-3.md). **Partly superseded** by [combining-version-4.md](combining-version-4.md)
@@ -160,6 +161,7 @@ Each entry records one design decision: the problem, every option with its numbe
 ## Tests and independent checks
 
 - [Fault testing](fault-testing.md)
+- [Intermittent tests](intermittent-tests.md)
 - [Chance failures in the fault tests](chance-failures-in-fault-tests.md)
 - [Chance failures outside the fault tests](chance-failures-in-tests.md)
 - [An independent check of the forks and restores of 0.5.0](independent-check-0.5-recovery.md)
