@@ -144,6 +144,7 @@ Each entry records one design decision: the problem, every option with its numbe
 
 ## Measurements
 
+- [What the first fixes of 0.6.0 cost a round](cost-of-first-fixes.md)
 - [The national round on separate machines](national-run.md)
 - [600 sites: release 0.4.0 against 0.5.0](figures-of-0.5.md)
 - [Accuracy of versions 4 and 5 of the rule](accuracy-of-versions-4-and-5.md)
