@@ -23,3 +23,5 @@ One listing per start.
 ## Test
 
 `test_witness_reveals_a_lost_task_once` in `tests/admin/test_witness_faults.py`.
+
+The finder's script read the cluster's ID from the latest manifest after the rollback, which now answers 503 during the fork. It was run with that read before the rollback.
