@@ -36,3 +36,5 @@ An unlucky round takes one more window.
 ## Test
 
 `test_sample_on_which_no_sites_agree_holds_no_round_open`, `test_counts_of_all_sites_use_the_fault_budget_of_all_sites` and `test_missing_sites_that_may_be_faulty_get_one_more_window` in `tests/admin/test_close_forecast.py`.
+
+The fix made `test_overdue_round_names_its_sparse_uploads` intermittent: it failed in one of two whole runs. Its eight sparse uploads of nine sites now end the wait, so its remedy showed only for a moment before the round closed. It now sends seven, with which the round stays open, and also requires the remedy 2 s after the deadline. Its file then passed 20 of 20 runs.

@@ -7,6 +7,7 @@ from tests.admin import operator_support as support
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_remedy_commands import find_problem
+from tests.admin.test_round_quorum import wait_past_deadline
 
 pytestmark = pytest.mark.slow
 
@@ -72,11 +73,13 @@ def test_status_gives_the_cause_for_a_finding_of_few_images_and_its_remedy_works
 
 
 def test_overdue_round_names_its_sparse_uploads(network):
+    """An eighth upload would exceed the minimum by the fault budget, which ends the wait."""
     operator = network.operator
     operator.set_settings({"round.window_seconds": 1})
     operator.abandon_round(operator.get_current_round().round)
     is_scored = np.arange(SHAPE[0])[:, None] < 15
 
-    number = network.upload_round(change=lambda _, v: np.where(is_scored, v, np.nan))[0].round
+    number = network.upload_round(range(7), lambda _, v: np.where(is_scored, v, np.nan))[0].round
 
-    support.wait_until(lambda: "8 of the uploads score" in str(operator.get_round(number).remedy))
+    support.wait_until(lambda: "7 of the uploads score" in str(operator.get_round(number).remedy))
+    assert "7 of the uploads score" in wait_past_deadline(network, number).remedy
