@@ -63,10 +63,17 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     has_storage_fault: bool = False
     has_failed_step: bool = False
     has_slow_link: bool = False
+    has_slow_cpu: bool = False
     reaches_majority: bool = True
     link: LinkQuality = LinkQuality()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
+
+    @property
+    def is_fit(self) -> bool:
+        """Whether the node's disk, link and CPU can do a share of the work without delaying it."""
+        is_slow = self.has_slow_disk or self.has_slow_link or self.has_slow_cpu
+        return self.is_operational and not (is_slow or self.has_storage_fault)
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
         """Whether only the measurements differ, and neither disk or both are full."""
@@ -77,7 +84,7 @@ class NodeStatus(Struct, frozen=True, array_like=True):
         is_full = self.usable_bytes == 0
         faults = self.has_slow_disk, self.is_diverged, self.has_storage_fault, self.has_failed_step
         states = self.is_operational, self.is_ready, self.reaches_majority
-        return *states, self.has_slow_link, is_full, *faults
+        return *states, self.has_slow_link, self.has_slow_cpu, is_full, *faults
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)

@@ -131,6 +131,11 @@ class Peers(PeerTransport):
     def list_operational_nodes(self) -> list[int]:
         return sorted(index for index, status in self.statuses.items() if status.is_operational)
 
+    def list_fit_nodes(self) -> list[int]:
+        """Return the nodes that get work: the fit ones if they are a majority, else all serving."""
+        fit_nodes = sorted(index for index, status in self.statuses.items() if status.is_fit)
+        return fit_nodes if len(fit_nodes) >= self.quorum_size else self.list_operational_nodes()
+
     @property
     def quorum_size(self) -> int:
         return len(self.registry.node_list.voters) // 2 + 1
