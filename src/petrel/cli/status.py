@@ -26,7 +26,8 @@ POLL_INTERVAL_SECONDS = 0.5
     "wait_seconds",
     type=click.IntRange(0),
     metavar="SECONDS",
-    help="First wait until every node is ready and has no repairs; fail at this timeout.",
+    help="First wait until every node is ready, with no repairs, full disk or witness error; "
+    "fail at this timeout.",
 )
 @pass_operator_client
 def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
@@ -67,19 +68,24 @@ def _find_failure(status: ClusterStatus) -> str | None:
     """Return why the command must exit with 1."""
     if diverged := [n.index for n in status.nodes if n.is_diverged or n.branch_directory]:
         return f"nodes {diverged} hold commits that the cluster lacks"
-    if full := [node.index for node in status.nodes if node.is_disk_full]:
-        return f"nodes {full} have a full disk"
     if status.fork:
         return "publication has stopped"
     if forked := [task.name for task in status.tasks if task.has_fork and not task.closed_at]:
         return f"publication has stopped in the tasks {forked}"
+    return _find_transient_failure(status)
+
+
+def _find_transient_failure(status: ClusterStatus) -> str | None:
+    """Return a failure that can end without an operator's command, so that `--wait` awaits it."""
+    if full := [node.index for node in status.nodes if node.is_disk_full]:
+        return f"nodes {full} have a full disk"
     if unwitnessed := [node.index for node in status.nodes if node.witness_error]:
         return f"nodes {unwitnessed} cannot use the witness"
     return None
 
 
 def _is_healthy(status: ClusterStatus) -> bool:
-    return _are_nodes_ready(status) and not any(node.witness_error for node in status.nodes)
+    return _are_nodes_ready(status) and not _find_transient_failure(status)
 
 
 def _are_nodes_ready(status: ClusterStatus) -> bool:

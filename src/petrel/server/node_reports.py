@@ -23,7 +23,7 @@ from petrel.server.config import NodeDirectory
 from petrel.server.health import NodeHealth
 from petrel.server.methods.nodes import DESCRIBE_NODE
 from petrel.server.witness_bucket import WitnessBucket
-from petrel.storage.disk import translate_disk_errors
+from petrel.storage.disk import subtract_reserve, translate_disk_errors
 
 
 class NodeReporter:
@@ -89,7 +89,7 @@ class NodeReporter:
             is_diverged=health.is_diverged,
             branch_directory=str(find_branch_directory(self._data_path) or "") or None,
             data_directory=str(self._data_path),
-            is_disk_full=health.is_disk_full,
+            is_disk_full=subtract_reserve(usage.free, usage.total) == 0,
             disk_days_left=health.disk_forecast.estimate_days_left(),
             has_slow_disk=health.get_status().has_slow_disk,
             started_at=self._started_at,

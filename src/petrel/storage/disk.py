@@ -98,11 +98,10 @@ def check_directory(path: Path, should_write: bool) -> None:
 
 
 def get_usable_bytes(path: Path) -> int:
-    """Return the free space less a reserve, which keeps uploads from starving etcd and teachers."""
-    free_bytes, reserve_bytes = _measure_space(path)
-    return max(0, free_bytes - reserve_bytes)
-
-
-def _measure_space(path: Path) -> tuple[int, int]:
     usage = shutil.disk_usage(path)
-    return usage.free, min(MAX_RESERVE_BYTES, usage.total // 10)
+    return subtract_reserve(usage.free, usage.total)
+
+
+def subtract_reserve(free_bytes: int, total_bytes: int) -> int:
+    """Return the free space less a reserve, which keeps uploads from starving etcd and teachers."""
+    return max(0, free_bytes - min(MAX_RESERVE_BYTES, total_bytes // 10))
