@@ -1,5 +1,7 @@
 """The order of the endpoints by distance. tests/faults/test_regions.py has real delays."""
 
+import math
+
 import pytest
 
 from petrel.client.errors import ProblemError
@@ -84,3 +86,28 @@ def test_site_leaves_a_region_after_two_refusals_and_returns_later(tmp_path, mea
     for endpoint in transport.endpoints:
         endpoint.retry_at = 0
     assert transport.call_with_retries(lambda endpoint: endpoint.host) == called_hosts[0]
+
+
+def test_site_leaves_a_slow_node_for_a_near_one_and_returns_later(tmp_path, measured_hosts):
+    transport = create_transport(tmp_path)
+
+    def report_slowness(endpoint):
+        endpoint.slow_until = math.inf
+        return endpoint
+
+    slow = transport.call_with_retries(report_slowness)
+    substitute = transport.call_with_retries(lambda endpoint: endpoint)
+    assert substitute is not slow and substitute.rank == 0
+    transport._failback_at = 0
+    assert transport.call_with_retries(lambda endpoint: endpoint) is substitute
+    slow.slow_until = transport._failback_at = 0
+    assert transport.call_with_retries(lambda endpoint: endpoint) is slow
+
+
+def test_site_keeps_a_slow_node_if_the_other_near_ones_fail(tmp_path, measured_hosts):
+    (transport := create_transport(tmp_path)).prefer_nearest_endpoints()
+    slow, *failing = transport.endpoints[:3]
+    slow.slow_until = math.inf
+    for endpoint in failing:
+        endpoint.failure_count = 1
+    assert [transport.call_with_retries(lambda endpoint: endpoint) for _ in range(2)] == [slow] * 2

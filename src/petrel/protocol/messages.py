@@ -20,6 +20,7 @@ QUEUE_HEADER = "Petrel-Queue"
 ROUND_STATE_HEADER = "Petrel-Round-State"
 ROUND_WAIT_HEADER = "Petrel-Round-Wait"
 SCORED_SET_HEADER = "Petrel-Scored-Proxy-Set"
+SLOW_NODE_HEADER = "Petrel-Slow-Node"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
 MAX_IDEMPOTENCY_KEY_BYTES = 128

@@ -23,6 +23,7 @@ from petrel.client.network.connections import POOL_CLASSES
 from petrel.client.network.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
+from petrel.protocol.messages import SLOW_NODE_HEADER
 from petrel.protocol.operator.nodes import ENDPOINTS_HEADER
 from petrel.protocol.tasks import DEFAULT_TASK, get_task_route
 
@@ -35,6 +36,8 @@ UNKNOWN_ROUTE_DETAILS = ("404: Not Found", "405: Method Not Allowed")
 """What the nodes of every release answer for a path or a method that they lack."""
 PERMANENT_TUNNEL_ERROR = re.compile("Tunnel connection failed: 40[^8]")
 MAX_PROBLEM_BYTES = 2**20
+SLOW_NODE_SECONDS = 300
+"""For how long a node that has reported itself slow is avoided: a burst and its publication."""
 
 RECEIVE_BUFFER_BYTES = 2**22
 SOCKET_OPTIONS = [(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)]
@@ -100,6 +103,7 @@ class Endpoint:
         self.proxy_url = get_proxy_url(self.address)
         self.retry_at = 0.0
         self.failure_count = 0
+        self.slow_until = 0.0
         self.rank = 0
         """See `Distances.rank_hosts`."""
         self.list_version = 0
@@ -110,6 +114,11 @@ class Endpoint:
         self._task = task
         self._last_used_at = 0.0
         self._pool = create_pool(self.proxy_url, tls_context)
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the node's last answer asked sites to prefer other nodes. It still serves."""
+        return time.monotonic() < self.slow_until
 
     def close_connections(self) -> None:
         self._pool.clear()
@@ -152,6 +161,8 @@ class Endpoint:
             with response:
                 if (version := response.headers.get(ENDPOINTS_HEADER, "")).isdecimal():
                     self.list_version = int(version)
+                is_slow = SLOW_NODE_HEADER in response.headers
+                self.slow_until = time.monotonic() + SLOW_NODE_SECONDS if is_slow else 0.0
                 if response.status >= 300:
                     raise self._build_error(response)
                 yield response

@@ -296,8 +296,14 @@ class Transport:
         for endpoint in self.endpoints:
             endpoint.rank = ranks[endpoint.host] if ranks else endpoint.rank
         if ranks or time.monotonic() > self._failback_at:
-            self._failback_at = math.inf
+            slow_until = (each.slow_until for each in self.endpoints if each.is_slow)
+            self._failback_at = min(slow_until, default=math.inf)
             self._update_endpoints()
+
+    def find_substitute(self, endpoint: Endpoint) -> Endpoint | None:
+        """If `endpoint` is slow, return one that is as near, and neither slow nor failing."""
+        candidates = (e for e in self.endpoints if e.rank <= endpoint.rank and not e.failure_count)
+        return next((e for e in candidates if not e.is_slow), None) if endpoint.is_slow else None
 
     def list_hedged_endpoints(self) -> list[Endpoint]:
         """Return the endpoints with a distant one second, which survives the first's region."""
@@ -306,11 +312,14 @@ class Transport:
         return [first, *sorted(others, key=lambda each: each is not distant)]
 
     def record_success(self, endpoint: Endpoint) -> None:
-        """Prefer `endpoint`, which has an open connection, for the next request."""
+        """Prefer `endpoint`, which has an open connection, or its substitute, from now on."""
         endpoint.failure_count, endpoint.retry_at = 0, 0.0
         if endpoint.rank > self.endpoints[0].rank:
             self._failback_at = time.monotonic() + FAILBACK_SECONDS
         self._sort_endpoints(lambda other: other is not endpoint)
+        if substitute := self.find_substitute(endpoint):
+            self._failback_at = min(self._failback_at, endpoint.slow_until)
+            self._sort_endpoints(lambda other: other is not substitute)
         self.follow_endpoint_list(endpoint)
 
     def record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
@@ -409,7 +418,7 @@ class Transport:
         for url in order_endpoints(credentials):
             known = previous.pop(url.rstrip("/"), None)
             current.append(known or Endpoint(url, credentials.token, self.tls_context, self.task))
-        current.sort(key=lambda each: each.rank)
+        current.sort(key=lambda each: (each.rank, each.is_slow))
         # A current node that answers again takes precedence over those of a rollback review.
         if endpoint_list := self.endpoint_store.endpoint_list:
             current.sort(key=lambda each: each.url in endpoint_list.retired_endpoints)
