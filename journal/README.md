@@ -154,6 +154,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Runs on the reference cluster](reference-cluster.md)
 - [The full-size round against the baseline](baseline.md)
 - [Speed and memory on separate machines](performance.md)
+- [Where a national round's time goes](time-of-a-national-round.md)
 - [Each server change's own gain](single-changes.md)
 - [What a round costs, and whether that grows](cost-per-round.md)
 - [Timings of commands, SDK calls and curl requests](interface-timings.md)
