@@ -7,14 +7,17 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 import click
 import msgspec
 from load_suite.bodies import Population
+from load_suite.machines import SAMPLE_INTERVAL_SECONDS, MachineSampler, limit_cpu
 from load_suite.resources import MetricsMonitor, ProcessMonitor
 from load_suite.summary import (
     ControlReport,
@@ -23,6 +26,7 @@ from load_suite.summary import (
     parse_records,
     summarize_records,
 )
+from load_suite.time_table import format_time_tables
 from load_suite.traffic import Traffic
 from load_suite.worker import RoundHooks, Worker, Workload
 
@@ -138,6 +142,7 @@ WORKLOAD_OPTIONS = [
     click.option("--timeout-seconds", default=1800.0, type=SECONDS, help="Per round."),
     click.option("--json", "as_json", is_flag=True, help="Print records for `summarize`."),
 ]
+CPU_FRACTION_OPTION = click.option("--cpu-fraction", default=0.33, type=click.FloatRange(0.05, 1))
 
 
 def add_workload_options(command):
@@ -204,11 +209,35 @@ class PinnedCluster(LocalCluster):
 
     cores: tuple[int, ...] = ()
 
-    def start_node(self, node_index: int) -> None:
+    def get_node_cores(self, node_index: int) -> set[int]:
         core_count = len(self.cores) // self.node_count
-        own_cores = self.cores[node_index * core_count :][:core_count]
-        with set_affinity(set(own_cores or self.cores)):
+        return set(self.cores[node_index * core_count :][:core_count] or self.cores)
+
+    def start_node(self, node_index: int) -> None:
+        with set_affinity(self.get_node_cores(node_index)):
             super().start_node(node_index)
+
+    @contextmanager
+    def record_activity(self, lines: list[str]) -> Iterator[None]:
+        """Add the samples of each node's cores to `lines`, and at the end the nodes' logs."""
+        indices, is_finished = range(self.node_count), threading.Event()
+        samplers = [
+            MachineSampler(index, self.get_node_cores(index) or os.sched_getaffinity(0))
+            for index in indices
+        ]
+
+        def record_samples() -> None:
+            while not is_finished.wait(SAMPLE_INTERVAL_SECONDS):
+                lines.extend(msgspec.json.encode(each.read_sample()).decode() for each in samplers)
+
+        (thread := threading.Thread(target=record_samples)).start()
+        try:
+            yield
+        finally:
+            is_finished.set()
+            thread.join()
+        for index in indices:
+            lines += self.get_log_path(index).read_text().splitlines()
 
 
 @dataclass(frozen=True)
@@ -231,7 +260,8 @@ class TeacherCheck:
         return result.stdout.splitlines()
 
 
-def print_results(reports, check: TeacherCheck | None, as_json: bool) -> None:
+def print_results(reports, check: TeacherCheck | None, as_json: bool) -> list[str]:
+    """Return the records as JSON lines."""
     lines = []
 
     def add_line(line: str) -> None:
@@ -254,6 +284,7 @@ def print_results(reports, check: TeacherCheck | None, as_json: bool) -> None:
         add_line(line)
     if not as_json:
         click.echo(format_table(summarize_records(parse_records(lines))))
+    return lines
 
 
 @click.group(help=__doc__, context_settings={"show_default": True})
@@ -278,6 +309,12 @@ def main():
     help="Kill a node in each round, at the close or after half the receipts; then restart it.",
 )
 @click.option("--kill-node", default=0, type=click.IntRange(0))
+@click.option(
+    "--slow-node",
+    type=click.IntRange(0),
+    help="Leave this node only --cpu-fraction of its --node-cores. It needs root.",
+)
+@CPU_FRACTION_OPTION
 def run_local(
     nodes,
     images,
@@ -288,11 +325,15 @@ def run_local(
     load_cores,
     kill_at,
     kill_node,
+    slow_node,
+    cpu_fraction,
     **options,
 ):
     """Start a cluster on this machine, and run rounds against it."""
     if kill_at and not kill_node < nodes >= 3:
         raise click.UsageError("--kill-at needs at least 3 nodes, and --kill-node among them")
+    if slow_node is not None and not slow_node < nodes <= len(node_cores or ()):
+        raise click.UsageError("--slow-node needs a node's index, and --node-cores for every node")
     workload = build_workload(
         options, (images, findings), select_close(options, kill_at == "close")
     )
@@ -317,18 +358,23 @@ def run_local(
         cluster.cores = tuple(sorted(node_cores or ()))
         hook_name = {"close": "on_closed", "burst": "on_half_uploaded"}.get(kill_at)
         hooks = RoundHooks(**{hook_name: lambda: cluster.kill_node(kill_node)} if kill_at else {})
+        slowdown, activity_lines = nullcontext(), []
+        if slow_node is not None:
+            slowdown = limit_cpu(cluster.get_node_cores(slow_node), cpu_fraction)
 
         def run_rounds(worker: Worker):
-            for report in worker.run_rounds(hooks):
-                yield report
-                if kill_at and isinstance(report, ControlReport):
-                    with set_affinity(all_cores):
-                        cluster.start_node(kill_node)
-                    cluster.wait_until_ready()
+            with slowdown:
+                for report in worker.run_rounds(hooks):
+                    yield report
+                    if kill_at and isinstance(report, ControlReport):
+                        with set_affinity(all_cores):
+                            cluster.start_node(kill_node)
+                        cluster.wait_until_ready()
             os.sched_setaffinity(0, all_cores)  # For the check.
 
         with (
             cluster,
+            cluster.record_activity(activity_lines),
             set_affinity(load_cores),
             OperatorClient.from_credentials(
                 cluster.admin_credentials_path, retry_seconds=60
@@ -342,7 +388,9 @@ def run_local(
                 ProcessMonitor(cluster),
                 check.directory,
             )
-            print_results(run_rounds(worker), check, options["as_json"])
+            lines = print_results(run_rounds(worker), check, options["as_json"])
+    if not options["as_json"]:
+        click.echo(format_time_tables(lines + activity_lines))
 
 
 @main.command("remote")
@@ -409,16 +457,41 @@ def run_remote(
         )
 
 
+@main.command("sample")
+@click.option("--node-index", required=True, type=click.IntRange(0))
+@click.option("--seconds", required=True, type=SECONDS)
+@click.option("--interface", help="The network interface that has the node's traffic.")
+@click.option("--tunnel-process", help="The name of a process that carries that traffic.")
+def print_samples(node_index, seconds, interface, tunnel_process):
+    """Print records of this server machine's activity, for `summarize`."""
+    sampler = MachineSampler(node_index, os.sched_getaffinity(0), interface, tunnel_process)
+    end_time = time.monotonic() + seconds
+    while time.monotonic() < end_time:
+        click.echo(msgspec.json.encode(sampler.read_sample()))
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
+@main.command("slow")
+@click.option("--seconds", required=True, type=SECONDS)
+@CPU_FRACTION_OPTION
+def slow_machine(seconds, cpu_fraction):
+    """Leave this server machine only a part of its CPU. It needs root."""
+    with limit_cpu(os.sched_getaffinity(0), cpu_fraction):
+        time.sleep(seconds)
+
+
 @main.command("summarize")
 @click.argument("files", nargs=-1, required=True, type=click.File())
 @click.option("--json", "as_json", is_flag=True, help="Print one JSON line per round.")
 def print_summary(files, as_json):
-    """Merge the records of all load machines."""
-    summaries = summarize_records(parse_records(line for file in files for line in file))
+    """Merge the load machines' records; with nodes' logs and samples, show where the time went."""
+    lines = [line for file in files for line in file]
+    summaries = summarize_records(parse_records(lines))
     if as_json:
         click.echo(msgspec.json.Encoder().encode_lines(summaries), nl=False)
     else:
         click.echo(format_table(summaries))
+        click.echo(format_time_tables(lines))
 
 
 if __name__ == "__main__":

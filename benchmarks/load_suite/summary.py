@@ -6,8 +6,10 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from load_suite.check import CheckResult
+from load_suite.machines import MachineSample
 from load_suite.messages import PhaseLoad
 from load_suite.resources import ResourceUsage
 from petrel.protocol.errors import PetrelError
@@ -52,7 +54,7 @@ class ControlReport(msgspec.Struct, frozen=True, tag="control"):
     resources: ResourceUsage | None = None
 
 
-Record = WorkerReport | ControlReport | CheckResult
+Record = WorkerReport | ControlReport | CheckResult | MachineSample
 
 
 def parse_records(lines: Iterable[str]) -> list[Record]:
@@ -65,14 +67,26 @@ def summarize_records(records: list[Record]) -> list[dict[str, Any]]:
     """Return the figures of each round; raise PetrelError unless every machine reported it."""
     checks = {record.round: record for record in records if isinstance(record, CheckResult)}
     controls = {record.round: record for record in records if isinstance(record, ControlReport)}
+    return [
+        _summarize_round(reports, controls.get(round_number), checks.get(round_number))
+        for round_number, reports in group_reports(records).items()
+    ]
+
+
+def group_reports(records: list[Record]) -> dict[int, list[WorkerReport]]:
+    """Return the machines' reports by round, in the order of the rounds."""
     reports_by_round = defaultdict(list)
     for record in records:
         if isinstance(record, WorkerReport):
             reports_by_round[record.round].append(record)
-    return [
-        _summarize_round(reports, controls.get(round_number), checks.get(round_number))
-        for round_number, reports in sorted(reports_by_round.items())
-    ]
+    return dict(sorted(reports_by_round.items()))
+
+
+def list_teacher_waits(reports: list[WorkerReport]) -> NDArray[np.float64]:
+    """Return the seconds from the close until each site held the verified teacher."""
+    return np.concatenate(
+        [np.divide(report.downloaded_ms, 1000) + report.verify_seconds for report in reports]
+    )
 
 
 def format_table(summaries: list[dict[str, Any]]) -> str:
@@ -98,9 +112,7 @@ def _summarize_round(
     latencies = np.concatenate([report.receipt_latency_ms for report in reports]) / 1000
     if not len(latencies):
         raise PetrelError(f"round {first.round} closed before any site got a receipt")
-    waits = np.concatenate(
-        [np.divide(report.downloaded_ms, 1000) + report.verify_seconds for report in reports]
-    )
+    waits = list_teacher_waits(reports)
     started_at = min(report.started_at for report in reports)
     burst_seconds = max(report.last_receipt_at for report in reports) - started_at
     # `published_at` is signed before the commit, so it would understate the time to publish.
