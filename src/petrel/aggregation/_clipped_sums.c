@@ -155,20 +155,21 @@ static PyObject *fill_unpacked(PyObject *Py_UNUSED(module), PyObject *arguments)
     }
     if (PyObject_GetBuffer(source, &pairs, PyBUF_STRIDES) == 0) {
         if (has_valid_rows(&pairs, &tables, image_count) &&
-            tables.len == pairs.shape[0] * PACKED_TABLE_SIZE &&
             output.len == pairs.shape[0] * image_count) {
+            int is_packed = tables.len == pairs.shape[0] * PACKED_TABLE_SIZE;
+            Py_ssize_t table_size = is_packed ? PACKED_TABLE_SIZE : TABLE_SIZE;
             Py_BEGIN_ALLOW_THREADS
             for (Py_ssize_t row = 0; row < pairs.shape[0]; row++) {
                 const uint8_t *votes = (uint8_t *)pairs.buf + row * pairs.strides[0];
-                SELECT_VARIANT(unpack_row, 0)(
-                    (uint8_t *)tables.buf + row * PACKED_TABLE_SIZE, votes,
+                (is_packed ? SELECT_VARIANT(unpack_row, 0) : SELECT_VARIANT(map_row, 0))(
+                    (uint8_t *)tables.buf + row * table_size, votes,
                     (uint8_t *)output.buf + row * image_count, image_count);
             }
             Py_END_ALLOW_THREADS
             result = Py_NewRef(Py_None);
         } else {
-            PyErr_Format(PyExc_ValueError, "expected uint8 pairs [row, pair], 16 table entries per "
-                                           "row, and image_count output bytes per row");
+            PyErr_Format(PyExc_ValueError, "expected uint8 votes [row, byte], 16 or 256 table "
+                                           "entries per row, and image_count output bytes per row");
         }
     }
     PyBuffer_Release(&pairs);

@@ -185,3 +185,13 @@ TARGET static void VARIANT(unpack_row)(const uint8_t *restrict table, const uint
     }
     for (; i < count; i++) output[i] = table[pairs[i / 2] >> i % 2 * 4 & 15];
 }
+
+TARGET static void VARIANT(map_row)(const uint8_t *restrict table, const uint8_t *restrict codes,
+                                    uint8_t *restrict output, Py_ssize_t count) {
+    Py_ssize_t i = 0;
+    for (; i + VECTOR_SIZE <= count; i += VECTOR_SIZE) {
+        Bytes votes = look_up_256(table, load_bytes(codes + i));
+        memcpy(output + i, &votes, sizeof(votes));
+    }
+    for (; i < count; i++) output[i] = table[codes[i]];
+}

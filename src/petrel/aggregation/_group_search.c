@@ -124,9 +124,11 @@ static PyObject *add_member_rows(PyObject *Py_UNUSED(module), PyObject *argument
     int is_valid = count > 0 && masks->len % count == 0 &&
                    COUNT_ITEMS(matrix, float) == count * count &&
                    COUNT_ITEMS(output, float) == masks->len;
+    Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t start = 0; is_valid && start < masks->len; start += count) {
         add_members((uint8_t *)masks->buf + start, matrix->buf, count, (float *)output->buf + start);
     }
+    Py_END_ALLOW_THREADS
     return finish_call(buffers, 3, is_valid);
 }
 
@@ -136,10 +138,12 @@ static PyObject *fill_largest(PyObject *Py_UNUSED(module), PyObject *arguments) 
     if (!PyArg_ParseTuple(arguments, "dy*y*w*", &bound, values, sizes, output)) return NULL;
     Py_ssize_t row_count = COUNT_ITEMS(sizes, int64_t), count = output->len / MAX(row_count, 1);
     int is_valid = COUNT_ITEMS(values, double) == output->len;
+    Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t row = 0; is_valid && row < row_count; row++) {
         mark_largest((double *)values->buf + row * count, count, ((int64_t *)sizes->buf)[row],
                      bound, (uint8_t *)output->buf + row * count);
     }
+    Py_END_ALLOW_THREADS
     return finish_call(buffers, 3, is_valid);
 }
 

@@ -96,7 +96,12 @@ class _Screening(NamedTuple):
 
 
 def analyze_finding(
-    secret: bytes, inputs: RoundInputs, version: int, finding_index: int, sample: FindingSample
+    secret: bytes,
+    inputs: RoundInputs,
+    version: int,
+    finding_index: int,
+    sample: FindingSample,
+    thread_count: int = 1,
 ) -> bytes:
     """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
     inputs = inputs.select_finding(finding_index)
@@ -128,7 +133,7 @@ def analyze_finding(
         # median of the unrounded votes, distillation would narrow the teacher to that feature.
         is_converged = calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]
         factors, is_in_correlated_group = weighting.compute_group_weights(
-            residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
+            residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order, thread_count
         )
         if is_converged:
             is_in_correlated_group &= factors < weighting.MAX_CONVERGED_GROUP_FACTOR

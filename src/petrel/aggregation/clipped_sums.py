@@ -100,7 +100,10 @@ def _add_sums(
 
 
 def unpack_votes(pairs: Codes, tables: Codes, image_count: int) -> Codes:
-    """Map 4-bit votes [..., pair] through `tables` [..., 16] to [..., image]. Releases the GIL."""
+    """Map 4-bit votes [..., pair] through `tables` [..., 16] to [..., image]. Releases the GIL.
+
+    With `tables` [..., 256], each byte of `pairs` is one vote.
+    """
     output = np.empty((*pairs.shape[:-1], image_count), np.uint8)
     rows = pairs.reshape(-1, pairs.shape[-1])
     fill_unpacked(rows, np.ascontiguousarray(tables), image_count, output)

@@ -7,6 +7,7 @@ depend on how many levels an encoding has, or on where they are.
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
 Doubles = NDArray[np.float64]
@@ -44,9 +45,10 @@ def round_to_codes(values: Floats) -> Codes:
 
 def apply_tables(tables: Codes, votes: Codes) -> Codes:
     """Map each row of `votes` [site, image] through its row of `tables` [site, 256]."""
-    # bytes.translate is faster than np.take, which first widens the indices.
-    rows = map(bytes.translate, map(np.ndarray.tobytes, votes), map(np.ndarray.tobytes, tables))
-    return np.frombuffer(bytearray().join(rows), np.uint8).reshape(votes.shape)
+    if not votes.size:
+        return np.empty(votes.shape, np.uint8)
+    rows = votes if votes.strides[1] == 1 else np.ascontiguousarray(votes)
+    return unpack_votes(rows, tables, votes.shape[1])
 
 
 def compute_probabilities(logits: Doubles) -> Doubles:

@@ -5,6 +5,7 @@ by looking independent. No weight rewards agreement with the consensus: sites th
 copying the teacher, so a reward would remove whatever the teacher does not yet contain.
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -95,10 +96,12 @@ def compute_group_weights(
     group_size: int,
     max_group_size: int,
     order: NDArray[np.uint64],
+    thread_count: int = 1,
 ) -> tuple[Doubles, Mask]:
     """Return each site's factor, and whether it is a member of a correlated group.
 
     `group_size` is the likely number of colluders, and `order` holds a secret key per site.
+    The result does not depend on `thread_count`.
 
     The search takes cubic time, so it runs on random blocks of bounded size. A vote reaches the
     teacher only through its residual in the rule's window, so no influence can hide from that
@@ -108,7 +111,8 @@ def compute_group_weights(
     rows = rows[np.argsort(order[rows], kind="stable")]
     wide_window = Window(*[WIDE_RADIUS_WIDTHS * residuals.window.width] * 2)
     factors, is_in_correlated_group = np.ones(len(priors)), np.zeros(len(priors), np.bool_)
-    for block in np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT)):
+
+    def search_block(block: NDArray[np.intp]) -> None:
         block_group_size = round(group_size * len(block) / len(rows))
         if 2 <= block_group_size <= len(block) // 3:
             wide_cosines = residuals.compute_cosines(block, wide_window)
@@ -117,5 +121,9 @@ def compute_group_weights(
             max_size = min(-(-max_group_size * len(block) // len(rows)), len(block) // 3)
             if max_size >= MIN_GROUP_SIZE:
                 is_in_correlated_group[block] = find_group_members(wide_cosines, max_size)
+
+    blocks = np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT))
+    with ThreadPoolExecutor(thread_count) as threads:
+        list((threads.map if min(thread_count, len(blocks)) > 1 else map)(search_block, blocks))
     cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
     return np.minimum(factors / cap, 1), is_in_correlated_group
