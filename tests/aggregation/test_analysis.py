@@ -526,3 +526,12 @@ def test_statistics_of_another_format_version_are_refused():
 
     with pytest.raises(ValueError, match="format_version 9"):
         SiteStatistics.from_bytes(data.replace(b"format_version\x03", b"format_version\x09"))
+
+
+def test_analysis_does_not_depend_on_the_thread_count():
+    inputs, codes = create_inputs(1300), encode_logits(generate_logits(1300, 300)[1])
+    codes[:150] = codes[0]
+    sample = FindingSample(codes, np.zeros(codes.shape[1], np.uint32))
+    analysis = analyze_finding(SECRET, inputs, 1, 0, sample)
+    assert compute_weight_share(SiteStatistics.from_bytes(analysis), slice(150)) < 0.5
+    assert analyze_finding(SECRET, inputs, 1, 0, sample, thread_count=3) == analysis

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from petrel.aggregation import group_search, site_rows
-from petrel.aggregation.levels import round_to_codes
+from petrel.aggregation.levels import apply_tables, round_to_codes
 from petrel.aggregation.site_tables import (
     INWARD_BIAS_DECAY,
     OUTWARD_BIAS_DECAY,
@@ -68,6 +68,13 @@ def test_site_tables_equal_the_reference(generator, shape):
     levels = generator.uniform(-16, 9, shape).astype(np.float32)
     levels[::3], levels[..., -1] = np.rint(4 * levels[::3]) / 4, np.nan
     assert np.array_equal(build_site_tables(levels, sites), build_reference_tables(levels, sites))
+
+
+@with_shapes
+def test_mapped_votes_equal_the_reference(generator, shape):
+    votes, tables = create_votes(generator, shape), create_votes(generator, (shape[0], 256))
+    for view in (votes, votes[:, 1:], votes[:, ::2], np.asfortranarray(votes)):
+        assert np.array_equal(apply_tables(tables, view), np.take_along_axis(tables, view, axis=1))
 
 
 @with_shapes

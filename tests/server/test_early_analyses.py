@@ -13,12 +13,18 @@ LONG_LEAD_TIME = """
 from petrel.server.publishing import early_analyses
 early_analyses.LEAD_TIME *= 1000
 """
+# Seven of the eight sites then complete a large round, long before its deadline.
+LOW_UPLOAD_COUNT = """
+from petrel.server.publishing import early_analyses
+early_analyses.MIN_UPLOAD_COUNT, early_analyses.MIN_UPLOAD_SHARE = 7, 7 / 8
+"""
 
 
-@pytest.fixture(scope="module")
-def network(tmp_path_factory):
+@pytest.fixture(scope="module", params=["deadline", "uploads"])
+def network(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("early")
-    (directory / "sitecustomize.py").write_text(LONG_LEAD_TIME)
+    patch = LONG_LEAD_TIME if request.param == "deadline" else LOW_UPLOAD_COUNT
+    (directory / "sitecustomize.py").write_text(patch)
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
         with start_small_network(directory, 1) as network:

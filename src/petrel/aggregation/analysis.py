@@ -196,9 +196,9 @@ def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics
     if len(analyses) != len(inputs.fault_budgets):
         raise ValueError(f"got {len(analyses)} analyses; expected {len(inputs.fault_budgets)}")
     columns = [SiteStatistics.from_bytes(analysis) for analysis in analyses]
-    return SiteStatistics(
-        np.hstack([column.sites for column in columns]), [column.findings[0] for column in columns]
-    )
+    # NumPy copies opaque items at once, and structured ones field by field.
+    sites = np.hstack([column.sites.view(f"V{SITE_DTYPE.itemsize}") for column in columns])
+    return SiteStatistics(sites.view(SITE_DTYPE), [column.findings[0] for column in columns])
 
 
 def _screen_sample(

@@ -210,7 +210,7 @@ class SiteStatistics:
             sites[list(fields.dtype.names or ())] = fields
             sites["max_shift"] = np.inf
         elif stored.format_version == FORMAT_VERSION:
-            sites = np.frombuffer(stored.sites, SITE_DTYPE).reshape(stored.shape).copy()
+            sites = np.frombuffer(bytearray(stored.sites), SITE_DTYPE).reshape(stored.shape)
         else:
             raise ValueError(
                 f"site statistics have format_version {stored.format_version}; "

@@ -38,10 +38,16 @@ class AnalysisSource(NamedTuple):
 
 
 class StatisticsRequest(Struct, frozen=True):
-    """The blob `name` follows from the analyses of `sources`, which are in finding order."""
+    """The blob follows from the analyses of `sources`, which are in finding order."""
 
-    name: BlobName
-    sources: list[AnalysisSource]
+    sources: tuple[AnalysisSource, ...]
+    name: BlobName | None = None
+    """None while the coordinator itself waits for the analyses."""
+
+
+class StoredStatistics(NamedTuple):
+    sha256: str
+    epoch: int
 
 
 class BuildKey(Struct, frozen=True):
@@ -107,8 +113,7 @@ class UploadCheckRequest(Struct, frozen=True):
 DIAGNOSE_UPLOADS = Method(112, UploadCheckRequest, bytes, 60, ConnectionKind.BULK)
 SCREEN_FINDING = Method(110, ScreeningRequest, bytes, 120)
 ANALYZE_FINDING = Method(10, AnalysisRequest, bytes, 120, ConnectionKind.BULK)
-STORE_STATISTICS = Method(111, StatisticsRequest, int, 120)
-"""Replies with the storage epoch."""
+STORE_STATISTICS = Method(111, StatisticsRequest, StoredStatistics, 120)
 COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
 STORE_TEACHER_SLICE = Method(12, SliceHeader, list[int], 30, ConnectionKind.BULK)
 """Replies with the `forwarding_targets` that have accepted the slice."""

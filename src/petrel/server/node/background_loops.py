@@ -273,7 +273,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             services.publishing.early_analyzer.analyze_open_round,
             scheduling,
             pause_seconds=0.25,
-            is_pending=services.publishing.early_analyzer.is_deadline_near,
+            is_pending=services.publishing.early_analyzer.is_analysis_pending,
             idle_seconds=10,
             is_optional=True,
         ),

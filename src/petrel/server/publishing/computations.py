@@ -29,6 +29,7 @@ class FindingJob:
     finding_index: int
     parent_cells: State
     reference_labels: ReferenceLabels | None
+    thread_count: int
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,7 @@ def analyze_finding(sample: Rows, reference: Rows, job: FindingJob) -> bytes:
         reference_votes = job.vote_format.read_sample(reference)[0].take(positions, axis=1)
         finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
     return aggregation.analyze_finding(
-        job.secret, job.inputs, job.version, job.finding_index, finding
+        job.secret, job.inputs, job.version, job.finding_index, finding, job.thread_count
     )
 
 

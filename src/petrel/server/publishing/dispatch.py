@@ -1,5 +1,7 @@
 """Spreading a closed round's findings or shards over the nodes that have their votes."""
 
+import asyncio
+import time
 from collections.abc import Callable, Collection, Coroutine
 from typing import Any, TypeVar
 
@@ -13,8 +15,8 @@ Result = TypeVar("Result")
 Job = Callable[[int, int], Coroutine[Any, Any, Result]]
 """Takes a node index, and the index of a finding or a shard."""
 
-MIN_CORES_PER_HEDGED_FINDING = 3
-"""With fewer, a repeated finding would take a core from other work."""
+STANDBY_DELAY_SECONDS = 0.3
+"""From the start of a stage. A result that exists already arrives within it from any region."""
 LINK_BYTES_PER_SECOND = 2e8
 
 
@@ -25,14 +27,29 @@ async def dispatch_findings(
     jobs_per_node: int,
     run_job: Job[Result],
 ) -> dict[int, Result]:
-    """If cores are spare, an idle standby repeats a running finding at once. Raises ApiError."""
-    placement, core_count = workspace.finding_placement, len(nodes) * workspace.budget.core_count
-    is_hedged = workspace.is_urgent and core_count >= MIN_CORES_PER_HEDGED_FINDING * len(findings)
+    """While sites wait, a standby takes waiting findings, and once idle, repeats a running one.
+
+    Raises ApiError.
+    """
+    placement, standbys_start_at = (
+        workspace.finding_placement,
+        time.monotonic() + STANDBY_DELAY_SECONDS,
+    )
+    results: dict[int, Result] = {}
 
     def has_inputs(node_index: int, index: int) -> bool:
-        return is_hedged and placement.is_owner_or_standby(node_index, index)
+        return workspace.is_urgent and placement.is_owner_or_standby(node_index, index)
 
-    return await dispatch_jobs(findings, nodes, placement, jobs_per_node, run_job, has_inputs)
+    async def run_unfinished_job(node_index: int, index: int) -> Result:
+        if node_index != placement.get_assignee(index, nodes):
+            await asyncio.sleep(standbys_start_at - time.monotonic())
+        if index not in results:
+            results.setdefault(index, await run_job(node_index, index))
+        return results[index]
+
+    return await dispatch_jobs(
+        findings, nodes, placement, jobs_per_node, run_unfinished_job, has_inputs
+    )
 
 
 async def dispatch_shards(

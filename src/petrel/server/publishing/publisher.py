@@ -52,8 +52,9 @@ from petrel.server.methods.publishing import (
 )
 from petrel.server.publishing.dispatch import dispatch_findings, dispatch_shards
 from petrel.server.publishing.parent_state import ParentStateCache, has_lost_state
+from petrel.server.publishing.round_jobs import list_expected_sources
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
-from petrel.server.publishing.statistics_exchange import StatisticsExchange
+from petrel.server.publishing.statistics_exchange import Sources, StatisticsExchange
 from petrel.server.publishing.teacher_assembly import describe_files
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.server.stage_timer import StageTimer
@@ -123,13 +124,16 @@ class Publisher:
     ) -> str:
         """Fix the only floating-point results of the round before any shard uses them."""
         number = workspace.closed.round.number
+        early_copies = self._statistics.request_early_copies(
+            list_expected_sources(workspace, parent_version, self._peers.list_fit_nodes())
+        )
         (sources, analyses), least_released = await asyncio.gather(
             self._collect_analyses(workspace, parent_version, {}),
             self._select_least_released_cells(workspace, parent_version),
         )
         timer.end_stage("statistics")
         statistics, sha256, acknowledgements = await self._statistics.distribute_statistics(
-            workspace, sources, analyses
+            workspace, sources, analyses, early_copies
         )
         timer.end_stage("statistics_distribution")
         key = BuildKey(number, parent_version, sha256, ALGORITHM_VERSION)
@@ -150,7 +154,7 @@ class Publisher:
                 timer.end_stage("statistics")
             # A node may have changed its epoch during the scan.
             _, sha256, acknowledgements = await self._statistics.distribute_statistics(
-                workspace, sources, analyses
+                workspace, sources, analyses, {}
             )
             timer.end_stage("statistics_distribution")
         return await self._store.run_transaction(
@@ -162,7 +166,7 @@ class Publisher:
         workspace: RoundWorkspace,
         parent_version: int,
         limited_sites: dict[int, tuple[int, ...]],
-    ) -> tuple[list[AnalysisSource], list[bytes]]:
+    ) -> tuple[Sources, list[bytes]]:
         """`limited_sites` has site indices by finding index. Nodes cache each analysis."""
         number, peers = workspace.closed.round.number, self._peers
         findings = range(workspace.plan.geometry.finding_count)
@@ -173,11 +177,9 @@ class Publisher:
             analysis = await peers.call(node_index, ANALYZE_FINDING, request)
             return AnalysisSource(node_index, request), analysis
 
-        nodes = peers.list_operational_nodes()
-        results = await dispatch_findings(
-            nodes, workspace, findings, len(findings), analyze_finding
-        )
-        return [results[i][0] for i in findings], [results[i][1] for i in findings]
+        nodes, core_count = peers.list_fit_nodes(), workspace.budget.core_count
+        results = await dispatch_findings(nodes, workspace, findings, core_count, analyze_finding)
+        return tuple(results[i][0] for i in findings), [results[i][1] for i in findings]
 
     async def _select_least_released_cells(
         self, workspace: RoundWorkspace, parent_version: int

@@ -33,6 +33,7 @@ from petrel.server.concurrency import run_on_cpu
 from petrel.server.epoch import StorageEpoch
 from petrel.server.methods.publishing import (
     AnalysisRequest,
+    AnalysisSource,
     BuildKey,
     FirstReleaseRequest,
     ShardRequest,
@@ -55,6 +56,20 @@ from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 
 logger = structlog.get_logger()
+
+
+def list_expected_sources(
+    workspace: RoundWorkspace, parent_version: int, nodes: list[int]
+) -> tuple[AnalysisSource, ...]:
+    """Return which of `nodes` analyzes each finding, unless another takes it over."""
+    number, placement = workspace.closed.round.number, workspace.finding_placement
+    return tuple(
+        AnalysisSource(
+            placement.get_assignee(index, nodes) if nodes else placement.get_owner(index),
+            AnalysisRequest(number, parent_version, ALGORITHM_VERSION, index),
+        )
+        for index in range(workspace.plan.geometry.finding_count)
+    )
 
 
 class RoundJobs:
@@ -97,9 +112,11 @@ class RoundJobs:
     def list_own_analyses(
         self, workspace: RoundWorkspace, parent_version: int
     ) -> list[AnalysisRequest]:
-        number, count = workspace.closed.round.number, workspace.plan.geometry.finding_count
-        indices = workspace.finding_placement.list_shards(self._peers.node_index, count)
-        return [AnalysisRequest(number, parent_version, ALGORITHM_VERSION, i) for i in indices]
+        sources = list_expected_sources(workspace, parent_version, self._peers.list_fit_nodes())
+        return [request for node_index, request in sources if node_index == self._peers.node_index]
+
+    def preload_shard_inputs(self, workspace: RoundWorkspace, key: BuildKey) -> None:
+        workspace.shard_inputs.start(key, partial(self._load_inputs, workspace, key))
 
     def start_analysis(
         self, workspace: RoundWorkspace, request: AnalysisRequest
@@ -184,8 +201,13 @@ class RoundJobs:
             index,
             parent.cells[plan.get_set_rows(sample_indices), index],
             plan.reference_labels,
+            workspace.cores_per_finding,
         )
-        analysis = await workspace.run_on_sample(index, computations.analyze_finding, job)
+        async with workspace.analysis_slots:
+            # Other nodes have taken the finding over, and this node's cores are needed for shards.
+            if self._store.snapshot.get(records.STATISTICS, request.round_number) is not None:
+                raise ConflictError(f"round {request.round_number} already has its statistics")
+            analysis = await workspace.run_on_sample(index, computations.analyze_finding, job)
         seconds = round(time.monotonic() - started_at, 3)
         logger.info("finding analyzed", round=request.round_number, finding=index, seconds=seconds)
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)

@@ -233,6 +233,7 @@ class ScanCoordinator:
         if len(operational_nodes - progress.failed_nodes) < placement.membership.copy_count:
             progress.failed_nodes.clear()
         nodes = sorted(operational_nodes - progress.failed_nodes)
+        fit_nodes = sorted(set(peers.list_fit_nodes()).intersection(nodes)) or nodes
         core_count = workspace.budget.core_count if self._load.is_scan_urgent else 1
         job_count = min(core_count, _count_fitting_searches(workspace))
 
@@ -252,12 +253,12 @@ class ScanCoordinator:
             progress.finished_job_count += 1
 
         timer = StageTimer()
-        model_nodes = await dispatch_findings(nodes, workspace, findings, job_count, fit_model)
+        model_nodes = await dispatch_findings(fit_nodes, workspace, findings, job_count, fit_model)
         timer.end_stage("models")
         selection_job = SelectionJob(key, peers.node_index, model_nodes)
         shards_by_node = await self._select_images(workspace, selection_job, nodes, progress)
         timer.end_stage("selection")
-        await dispatch_findings(nodes, workspace, findings, job_count, search_groups)
+        await dispatch_findings(fit_nodes, workspace, findings, job_count, search_groups)
         timer.end_stage("search")
         durations = timer.get_log_fields()
         logger.info("findings scanned", round=key.round_number, count=len(findings), **durations)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from math import ceil
 from typing import TypeVar, TypeVarTuple
 
 from petrel.aggregation.collusion_scan import FindingScan, ScanModel, Selection
@@ -21,13 +22,14 @@ from petrel.protocol.votes import Rows
 from petrel.server.concurrency import TaskCache
 from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.methods.collusion_scan import ScanJob, ScanKey
-from petrel.server.methods.publishing import AnalysisRequest, BuildKey
+from petrel.server.methods.publishing import AnalysisRequest, AnalysisSource, BuildKey
 from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.closed_round import ClosedRound, apply_closure, load_closed_round
 from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
+from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
 Arguments = TypeVarTuple("Arguments")
@@ -64,6 +66,10 @@ class RoundWorkspace:
     tiles: TileReader
     budget: ResourceBudget
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
+    received_analyses: TaskCache[AnalysisSource, bytes] = field(default_factory=TaskCache)
+    statistics_writes: TaskCache[tuple[AnalysisSource, ...], BlobName] = field(
+        default_factory=TaskCache
+    )
     shard_inputs: TaskCache[BuildKey, SharedValue[ShardInputs]] = field(default_factory=TaskCache)
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
@@ -84,6 +90,7 @@ class RoundWorkspace:
         self.row_counts = self._uploads.row_counts
         # Sites wait only for a closed round, so no later reader may suspend a slow node.
         self.is_urgent = round_.state == "closed"
+        self.analysis_slots = asyncio.Semaphore(budget.core_count)
         tile_size = len(self.closed.uploads) * self.plan.geometry.max_slice_size
         self._tile_count = budget.count_tiles(tile_size)
         self._tile_slots = asyncio.Semaphore(self._tile_count)
@@ -93,6 +100,12 @@ class RoundWorkspace:
     @property
     def finding_placement(self) -> Placement:
         return self.plan.placement.findings
+
+    @property
+    def cores_per_finding(self) -> int:
+        """The threads of one finding's job, with which a node's own findings fill its cores."""
+        node_count = self.closed.round.membership.node_count
+        return max(1, self.budget.core_count // ceil(self.plan.geometry.finding_count / node_count))
 
     @property
     def concurrent_shard_count(self) -> int:

@@ -47,7 +47,9 @@ class PublishingServices:
         self.scanner = scanner = ScanCoordinator(
             peers, store, self.scan_worker, keyring, checker.check_round, load
         )
-        self.statistics = statistics = StatisticsExchange(peers, workspaces, blobs, keyring)
+        self.statistics = statistics = StatisticsExchange(
+            peers, workspaces, blobs, keyring, self.round_jobs
+        )
         self.publisher = Publisher(
             config, peers, store, workspaces, blobs, parents, statistics, keys, scanner, get_time
         )

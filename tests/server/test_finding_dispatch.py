@@ -1,0 +1,77 @@
+"""Findings go to fit nodes, and idle standbys relieve a slow owner."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
+from petrel.server.publishing import dispatch, job_scheduler
+from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.round_jobs import RoundJobs
+
+NODES, FINDINGS, SLOW_NODE = list(range(5)), range(20), 3
+PLACEMENT = Placement(create_first_membership(len(NODES))).findings
+
+
+@pytest.fixture(autouse=True)
+def disable_takeovers(monkeypatch):
+    """Only a standby can then relieve an owner."""
+    monkeypatch.setattr(job_scheduler, "TAKEOVER_DELAY_SECONDS", 3600)
+
+
+def create_workspace(core_count):
+    workspace = Mock(finding_placement=PLACEMENT, is_urgent=True)
+    workspace.budget.core_count, workspace.plan.geometry.finding_count = core_count, len(FINDINGS)
+    return workspace
+
+
+async def collect_analyses(fit_nodes, core_count, stalled_node=None):
+    """Return the node that supplied each finding, and the (node, finding) pairs of all calls."""
+    calls = []
+
+    async def call(node_index, method, request):
+        calls.append((node_index, request.finding_index))
+        await (asyncio.Future() if node_index == stalled_node else asyncio.sleep(0))
+
+    peers = Mock(call=call, list_fit_nodes=lambda: fit_nodes, list_operational_nodes=lambda: NODES)
+    publisher = Publisher(Mock(), peers, *[Mock()] * 8)
+    async with asyncio.timeout(60):
+        sources, _ = await publisher._collect_analyses(create_workspace(core_count), 1, {})
+    return [source.node_index for source in sources], calls
+
+
+@pytest.mark.parametrize("core_count", [1, 4])
+async def test_standbys_take_the_waiting_and_running_findings_of_a_slow_owner(core_count):
+    nodes, calls = await collect_analyses(NODES, core_count, SLOW_NODE)
+    slow_findings = PLACEMENT.list_shards(SLOW_NODE, len(FINDINGS))
+    assert [nodes[i] for i in slow_findings] == list(map(PLACEMENT.get_standby, slow_findings))
+    assert sum(node == SLOW_NODE for node, _ in calls) == core_count
+
+
+async def test_results_that_exist_already_are_not_computed_again(monkeypatch):
+    monkeypatch.setattr(dispatch, "STANDBY_DELAY_SECONDS", 3600)
+
+    async def run_job(node_index, index):
+        calls.append((node_index, index))
+        for _ in range(10 * node_index):
+            await asyncio.sleep(0)
+
+    calls = []
+    await dispatch.dispatch_findings(NODES, create_workspace(2), FINDINGS, 2, run_job)
+    assert sorted(calls) == sorted((PLACEMENT.get_owner(index), index) for index in FINDINGS)
+
+
+async def test_unfit_node_is_sent_no_finding_and_starts_none():
+    fit_nodes = [node for node in NODES if node != SLOW_NODE]
+    _, calls = await collect_analyses(fit_nodes, 4)
+    assert {node for node, _ in calls} == set(fit_nodes)
+
+    own_findings = {}
+    for node in NODES:
+        jobs = RoundJobs(Mock(node_index=node, list_fit_nodes=lambda: fit_nodes), *[Mock()] * 6)
+        requests = jobs.list_own_analyses(create_workspace(4), 1)
+        own_findings[node] = [request.finding_index for request in requests]
+    assert own_findings[SLOW_NODE] == []
+    assert sorted(sum(own_findings.values(), [])) == list(FINDINGS)
