@@ -13,10 +13,10 @@ LONG_LEAD_TIME = """
 from petrel.server.publishing import early_analyses
 early_analyses.LEAD_TIME *= 1000
 """
-# Seven of the eight sites then complete a large round, long before its deadline.
+# Seven of the nine sites then complete a large round, long before its deadline.
 LOW_UPLOAD_COUNT = """
 from petrel.server.publishing import early_analyses
-early_analyses.MIN_UPLOAD_COUNT, early_analyses.MIN_UPLOAD_SHARE = 7, 7 / 8
+early_analyses.MIN_UPLOAD_COUNT, early_analyses.MIN_UPLOAD_SHARE = 7, 3 / 4
 """
 
 

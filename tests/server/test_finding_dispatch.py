@@ -74,4 +74,4 @@ async def test_unfit_node_is_sent_no_finding_and_starts_none():
         requests = jobs.list_own_analyses(create_workspace(4), 1)
         own_findings[node] = [request.finding_index for request in requests]
     assert own_findings[SLOW_NODE] == []
-    assert sorted(sum(own_findings.values(), [])) == list(FINDINGS)
+    assert sorted(index for indices in own_findings.values() for index in indices) == list(FINDINGS)
