@@ -9,6 +9,7 @@ import pytest
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.network.endpoint import Endpoint, create_tls_context
 from petrel.client.uploads import chunk_sender
+from petrel.client.uploads.body import BufferedBody
 from petrel.client.uploads.chunk_sender import ChunkSender
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import UploadProgress
@@ -51,3 +52,22 @@ def test_late_probe_fails_only_for_a_lost_node(monkeypatch, is_listening, is_mis
             with pytest.raises(TransportError, match=message):
                 sender.check_progress(0.001)
     may_answer.set()
+
+
+def test_no_probe_is_sent_while_bytes_flow_or_soon_after_a_busy_answer(monkeypatch):
+    probe_times = []
+
+    def fetch_progress(sender, endpoint, timeout_seconds):
+        probe_times.append(now)
+        return UploadProgress("id", 0, 1, is_busy=True)
+
+    monkeypatch.setattr(ChunkSender, "_fetch_progress", fetch_progress)
+    monkeypatch.setattr(chunk_sender, "time", SimpleNamespace(monotonic=lambda: now))
+    body = BufferedBody(bytes(2**20))
+    sender, now = ChunkSender(None, None, "/upload", body, range(body.size)), 0
+    next(blocks := sender.iterate_blocks())
+    for now in range(2, 26, 2):
+        if now <= 10:
+            next(blocks)
+        sender.check_progress(60)
+    assert probe_times == [12, 18, 24]

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from petrel.client.uploads import transfer as upload_transfer
 from petrel.client.uploads import upload
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import SALT_SIZE, build_votes_body
+from tests.client.interceptor import Interceptor
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
 PREDICTIONS = create_predictions(1000)
@@ -203,6 +205,41 @@ def test_upload_moves_to_another_node_when_its_node_goes_silent(
         release.set()
     assert offsets == sorted(offsets)
     assert offsets[-1] == BODY_SIZE
+
+
+@pytest.mark.parametrize("code", [None, ErrorCode.UNAVAILABLE], ids=["reset", "refusal"])
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_upload_returns_to_its_gateway_once_and_is_then_relayed(
+    network, credentials, interceptor, small_chunks, code, failure_count
+):
+    def fail_chunk(exchange):
+        is_failing = list_offsets(interceptor).count(1000) <= failure_count
+        if exchange.headers["Upload-Offset"] != "1000" or not is_failing:
+            exchange.relay()
+        elif code:
+            reply_with_problem(exchange, code)
+
+    interceptor.hook = fail_chunk
+    with closing(Interceptor(network.cluster, 1)) as other:
+        Client(interceptor.route(credentials, other.url)).upload_predictions(PREDICTIONS)
+    relayed_offsets = [] if failure_count == 1 else list(range(1000, BODY_SIZE, 500))
+    assert list_offsets(other) == relayed_offsets
+    assert list_offsets(interceptor).count(1000) == 2
+
+
+def test_refused_progress_query_starts_no_new_attempt(credentials, interceptor, small_chunks):
+    failing_methods = ["PATCH", "GET"]
+
+    def refuse_once(exchange):
+        if "/uploads/" in exchange.path and failing_methods[:1] == [exchange.command]:
+            failing_methods.pop(0)
+            return reply_with_problem(exchange, ErrorCode.UNAVAILABLE)
+        return exchange.relay()
+
+    interceptor.hook = refuse_once
+    Client(interceptor.route(credentials)).upload_predictions(PREDICTIONS)
+    assert not failing_methods
+    assert sum(path.endswith("/uploads") for path in interceptor.list_paths("POST")) == 1
 
 
 def test_round_that_closes_during_the_upload_is_replaced_by_the_next(

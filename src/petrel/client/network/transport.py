@@ -26,7 +26,7 @@ from petrel.client.network.endpoint import (
     create_tls_context,
 )
 from petrel.client.network.endpoint_list import EndpointStore
-from petrel.client.network.outages import OutageReporter
+from petrel.client.network.outages import OutageBackoff, OutageReporter
 from petrel.client.paths import parse_path
 from petrel.client.state import StateDirectory
 from petrel.client.verifier import DocumentVerifier
@@ -223,7 +223,7 @@ class Transport:
         deadline = time.monotonic() + retry_seconds
         progress = get_progress()
         errors: dict[Endpoint, ProblemError | TransportError] = {}
-        reporter = OutageReporter()
+        reporter, backoff = OutageReporter(), OutageBackoff()
         initial_stall_seconds = self.stall_seconds
         while True:
             self.prefer_nearest_endpoints()
@@ -243,7 +243,7 @@ class Transport:
                 reporter.report_failure(
                     _summarize_errors(list(errors.values()), self.stale_retired_urls)
                 )
-            time.sleep(max(0, min(endpoint.retry_at, deadline) - now))
+            time.sleep(max(0, min(max(endpoint.retry_at, backoff.retry_at), deadline) - now))
             started_at = time.monotonic()
             try:
                 result = operation(endpoint)
@@ -255,11 +255,12 @@ class Transport:
                 is_silent = time.monotonic() - started_at >= self.stall_seconds
                 if get_progress() > progress:
                     progress, deadline = get_progress(), time.monotonic() + retry_seconds
-                    endpoint.failure_count, reporter = 0, OutageReporter()
+                    endpoint.failure_count, reporter, backoff = 0, OutageReporter(), OutageBackoff()
                     initial_stall_seconds = self.stall_seconds
                 elif is_silent:
                     self._extend_stall_timeout(initial_stall_seconds, deadline)
                 self.record_failure(endpoint, error)
+                backoff.record_failure(error.status, started_at)
                 if sum(each.rank == 0 for each in errors) >= REGION_FAILURE_COUNT:
                     self._sort_endpoints(lambda other: (other.rank != 1, other.rank))
                 if is_silent and time.monotonic() + 2 * self.stall_seconds >= deadline:

@@ -16,6 +16,10 @@ from petrel.protocol.messages import UploadProgress
 
 BLOCK_BYTES = 2**16
 FALLBACK_PROBE_SECONDS = 1.0
+MIN_IDLE_SECONDS = 1.0
+"""No probe is sent while the socket has accepted bytes more recently."""
+BUSY_PAUSE_SECONDS = 5.0
+"""After a busy node's answer. A failover still fits in the time for which a close waits for one."""
 
 
 class ChunkStalledError(TransportError):
@@ -42,6 +46,9 @@ class ChunkSender:
         self._is_stopped = False
         self._last_position: tuple[int, int | None] | None = None
         self._silent_probe_count = 0
+        self._next_probe_at = 0.0
+        self.is_probe_unanswered = False
+        """Whether the node's latest probe has failed, or is still pending."""
 
     def iterate_blocks(self) -> Iterator[memoryview]:
         for piece in self._body.iterate_range(self._chunk.start, self._chunk.stop):
@@ -50,18 +57,22 @@ class ChunkSender:
                     raise ConnectionAbortedError("a newer request has replaced this one")
                 yield (block := piece[start : start + BLOCK_BYTES])
                 self._sent_byte_count += len(block)
+                self._next_probe_at = max(self._next_probe_at, time.monotonic() + MIN_IDLE_SECONDS)
 
     def stop_sending(self) -> None:
         """Keep a request that was given up from sharing the link with its replacement."""
         self._is_stopped = True
 
     def check_progress(self, timeout_seconds: float) -> None:
-        """Ask the node. Raises ChunkStalledError, or TransportError if the node is silent too.
+        """Ask the node if due. Raises ChunkStalledError, or TransportError if it is silent too.
 
         The other nodes detect a dead or paused node within seconds, and the fallback then lacks
         the upload. Until it does, a node that accepts connections is only busy, and leaving it
         would repeat its work. It therefore has MAX_STALL_SECONDS instead of `timeout_seconds`.
         """
+        if time.monotonic() < self._next_probe_at:
+            return
+        self.is_probe_unanswered = True
         endpoint, fallback, interval = self._endpoint, self._fallback, FALLBACK_PROBE_SECONDS
         max_seconds = max(timeout_seconds, MAX_STALL_SECONDS) if fallback else timeout_seconds
         probe = run_in_background(partial(self._fetch_progress, endpoint, max_seconds))
@@ -81,6 +92,9 @@ class ChunkSender:
             offset, is_busy = progress.offset, progress.is_busy
         except ProblemError as error:
             is_busy = error.code is not ErrorCode.UPLOAD_NOT_FOUND
+        self.is_probe_unanswered = False
+        if is_busy:
+            self._next_probe_at = time.monotonic() + BUSY_PAUSE_SECONDS
         position = (self._sent_byte_count, offset)
         is_silent = position == self._last_position and not is_busy
         self._last_position = position

@@ -87,6 +87,9 @@ class UploadTransfer:
         self._max_chunk_size = MAX_CHUNK_BYTES
         self._failed_chunk: tuple[str | None, range] | None = None
         """The upload ID and the bytes of the last PATCH that got no answer from a node."""
+        self._lost_chunk_count = 0
+        self._gateway: Endpoint | None = None
+        """The endpoint that created the upload, until it is silent or fails after a return."""
 
     def update_record(self, **changes: object) -> None:
         record = msgspec.structs.replace(self.record, **changes)
@@ -105,6 +108,14 @@ class UploadTransfer:
 
     def _send_remainder(self, endpoint: Endpoint) -> bytes:
         response = self._query_progress(endpoint)
+        if (
+            response
+            and self._gateway is not endpoint
+            and self._gateway in self._transport.endpoints
+        ):
+            if document := self._return_to_gateway(self._gateway, response):
+                return document
+            response = self._query_progress(endpoint)
         chunk_size = INITIAL_CHUNK_BYTES
         if response is None:
             self._may_have_recovered_prefix = self.record.upload_id is not None
@@ -114,12 +125,31 @@ class UploadTransfer:
             response = self._create_upload(endpoint)
             if response.status == 200:
                 return response.body
+            self._gateway = endpoint
+        return self._send_chunks(endpoint, response.decode(UploadProgress), chunk_size)
+
+    def _return_to_gateway(self, gateway: Endpoint, response: Response) -> bytes | None:
+        """Another node has reached the gateway, and would relay every chunk to it.
+
+        Return None after a failure that the other node may avoid.
+        """
         progress = response.decode(UploadProgress)
+        try:
+            return self._send_chunks(gateway, progress, INITIAL_CHUNK_BYTES)
+        except (ProblemError, TransportError) as error:
+            if isinstance(error, ProblemError) and not error.is_retryable:
+                raise
+        self._gateway = self._failed_chunk = None
+        return None
+
+    def _send_chunks(self, endpoint: Endpoint, progress: UploadProgress, chunk_size: int) -> bytes:
         if self._failed_chunk:
             (upload_id, chunk), self._failed_chunk = self._failed_chunk, None
             # The node answers, but got no byte. A proxy may limit or buffer the request's body.
             if (upload_id, chunk.start) == (progress.upload_id, progress.offset):
-                self._reduce_chunk_size(chunk)
+                self._lost_chunk_count += 1
+                if self._lost_chunk_count > 1:  # One reset must not slow the rest of the upload.
+                    self._reduce_chunk_size(chunk)
         while True:
             self.update_record(upload_id=progress.upload_id)
             self._offset = progress.offset
@@ -151,7 +181,7 @@ class UploadTransfer:
         try:
             return self._send_once(endpoint, "GET", self._get_upload_path())
         except ProblemError as error:
-            if error.code is ErrorCode.UPLOAD_NOT_FOUND or error.status == 503:
+            if error.code is ErrorCode.UPLOAD_NOT_FOUND:
                 return None
             raise
 
@@ -219,6 +249,8 @@ class UploadTransfer:
                 raise TransportError(f"{endpoint.url}: {error}") from error
             raise
         except TransportError as error:
+            if sender.is_probe_unanswered:
+                self._gateway = None
             is_refused = error.status is not None and error.is_permanent
             # A buffering proxy on a slow link shows no progress until it has the whole chunk.
             if is_refused or isinstance(error, ChunkStalledError):

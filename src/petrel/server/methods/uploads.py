@@ -15,6 +15,8 @@ class ResumeRequest(Struct, frozen=True):
     content_id: str | None = None
     """Identifies an HTTP request with a Content-Digest, which is checked after its last bytes."""
     is_content_complete: bool = True
+    relay_seconds: float = 0.0
+    """For how long the relay has kept the sender waiting since its previous request."""
 
 
 class UploadOutcome(Struct, frozen=True):

@@ -38,7 +38,7 @@ class ResumeRouter:
             return await self._peers.call(gateway_index, RESUME_UPLOAD, request, [sealed])
         except UnavailableError as error:
             if request.offset is None:
-                raise
+                raise create_missing_upload_error() from error
             # The gateway may have received the last bytes, and may still commit them.
             raise OutcomeUnconfirmedError(error.detail) from error
 

@@ -67,6 +67,9 @@ class UploadSession:
         step_seconds = now - self.active_at if self.is_busy else 0
         return self._wait_seconds + (step_seconds if step_seconds >= MIN_WAIT_SECONDS else 0)
 
+    def add_wait(self, wait_seconds: float) -> None:
+        self._wait_seconds += wait_seconds
+
     def track_content(self, content_id: str | None, is_complete: bool) -> None:
         """Call it before each chunk of a resumable upload. Raises UPLOAD_NOT_FOUND.
 

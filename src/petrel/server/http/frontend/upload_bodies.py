@@ -3,7 +3,9 @@
 import asyncio
 import hashlib
 import secrets
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import closing
+from functools import partial
 from typing import Any, TypeVar
 
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -11,6 +13,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.http import digests
 from petrel.server.http.frontend.messages import ResumedContent, ResumeRoutes
 from petrel.server.http.frontend.open_request import OpenRequest
+from petrel.server.http.frontend.upload_relay import ReadAheadBudget, UploadRelay
 from petrel.server.methods.uploads import ResumeRequest, UploadOutcome
 from petrel.server.upload.writer import AttemptWriter
 
@@ -23,6 +26,7 @@ class UploadReceiver:
     def __init__(self, writer: AttemptWriter, router: ResumeRoutes) -> None:
         self._writer = writer
         self._router = router
+        self._read_ahead_budget = ReadAheadBudget()
 
     async def receive_body(
         self, source: OpenRequest, attempt_id: str, idle_timeout_seconds: float
@@ -41,20 +45,31 @@ class UploadReceiver:
         """Append the request's content to a resumable upload of any worker or node."""
         # A lost connection still ends the call, because its next read fails.
         return await _shield_from_disconnect(
-            self._append_content(source, content, idle_timeout_seconds)
+            self._route_content(source, content, idle_timeout_seconds)
         )
 
-    async def _append_content(
+    async def _route_content(
         self, source: OpenRequest, content: ResumedContent, idle_timeout_seconds: float
     ) -> UploadOutcome:
-        site_name, upload_id, gateway_index, offset, declared_sha256 = content
-        is_local = self._writer.has_attempt(upload_id)
+        read_chunk = partial(source.read_chunk, idle_timeout_seconds)
+        if self._writer.has_attempt(content.upload_id):
+            return await self._append_content(
+                source, content, read_chunk, self._writer.resume_upload
+            )
+        call_writer = partial(self._router.resume_upload, content.gateway_index)
+        with closing(UploadRelay(read_chunk, call_writer, self._read_ahead_budget)) as relay:
+            return await self._append_content(
+                source, content, relay.read_chunk, relay.resume_upload
+            )
 
-        async def resume_upload(step: ResumeRequest, chunk: bytes) -> UploadOutcome:
-            if is_local:
-                return await self._writer.resume_upload(step, chunk)
-            return await self._router.resume_upload(gateway_index, step, chunk)
-
+    async def _append_content(
+        self,
+        source: OpenRequest,
+        content: ResumedContent,
+        read_chunk: Callable[[], Awaitable[bytes]],
+        resume_upload: Callable[[ResumeRequest, bytes], Awaitable[UploadOutcome]],
+    ) -> UploadOutcome:
+        site_name, upload_id, _, offset, declared_sha256 = content
         outcome = await resume_upload(ResumeRequest(site_name, upload_id, None), b"")
         length = outcome.progress.length
         if offset != outcome.progress.offset:
@@ -68,10 +83,10 @@ class UploadReceiver:
         content_id = None if declared_sha256 is None else secrets.token_hex(8)
         content_hash, is_complete = hashlib.sha256(), False
         while not is_complete:
-            chunk = await source.read_chunk(idle_timeout_seconds)
+            chunk = await read_chunk()
             if offset + len(chunk) == length:
                 # Surplus bytes must prevent the commit.
-                chunk += await source.read_chunk(idle_timeout_seconds)
+                chunk += await read_chunk()
             is_at_end = source.request.content.at_eof() or offset + len(chunk) == length
             is_complete = not chunk or is_at_end
             if declared_sha256 is not None:
