@@ -8,6 +8,8 @@ from petrel.server.processes.launcher import serve_channel
 
 
 class InProcessLauncher:
+    worker_ids = frozenset()
+
     async def start_worker(self, name):
         connection, worker_connection = socket.socketpair()
         spawn_task(serve_channel(worker_connection))

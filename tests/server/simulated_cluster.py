@@ -74,7 +74,7 @@ class ServingSupervisor(IntactMember):
     def list_absent_nodes(self):
         return []
 
-    list_awaited_nodes = list_absent_nodes
+    list_awaited_nodes = list_process_ids = list_absent_nodes
 
     async def store_recovery_timeout(self, timeout_seconds):
         pass

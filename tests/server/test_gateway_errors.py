@@ -6,6 +6,7 @@ import pytest
 
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import NotDurableError, StorageFullError
+from petrel.rpc.methods import NodeStatus
 from petrel.server.upload import gateway
 
 
@@ -17,7 +18,7 @@ async def test_peers_that_return_during_the_registration_are_not_full(
 ):
     round_ = Mock(membership=create_first_membership(3))
     monkeypatch.setattr(gateway, "get_newest_round", lambda _: round_)
-    peers = Mock(statuses={0: Mock(has_storage_fault=False)}, list_writable_nodes=lambda: [0])
+    peers = Mock(statuses={0: NodeStatus(0, True, True, 1)}, list_writable_nodes=lambda: [0])
     peers.list_operational_nodes.return_value = operational_nodes
 
     async def register_attempt(*_):

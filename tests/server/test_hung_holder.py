@@ -3,13 +3,11 @@
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.server.fragments.reader import FragmentRead, FragmentReader
 from petrel.storage.fragment_store import AttemptKey
-from tests.expected_failures import expect_failure
 from tests.metadata.member_cluster import create_peer_certificates
 from tests.metadata.test_log_protocol_model import LAYOUT
 from tests.server.test_peers import create_peers, create_status
 
 
-@expect_failure("a read asks the holder whenever it is reachable")
 def test_read_avoids_a_holder_that_is_not_operational(tmp_path):
     read = FragmentRead(AttemptKey(1, "a"), LAYOUT.stripes[0], 0)
     addresses = plan_addresses(["localhost"] * (max(LAYOUT.holders) + 1), 7000)

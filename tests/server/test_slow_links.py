@@ -82,8 +82,8 @@ def test_stall_at_the_start_of_a_burst_does_not_make_a_loaded_link_slow(
     monkeypatch.setattr(slow_link, "time", clock)
     monkeypatch.setattr(slow_link, "psutil", psutil)
     peers = Mock(quorum_size=3, statuses=dict.fromkeys(range(5)))
-    monitor, states = slow_link.SlowLinkMonitor(peers, Mock()), []
-    monitor._list_substitutes = lambda: [Mock(link=LOCAL)] * 4
+    monitor, states = slow_link.SlowLinkMonitor(peers), []
+    peers.list_substitutes = lambda: [Mock(link=LOCAL)] * 4
     for now, link in [(0, LOCAL), (3, CONGESTED), (3.25, CONGESTED), (5, CONGESTED)]:
         clock.monotonic.return_value, peers.get_link_quality.return_value = now, link
         psutil.net_io_counters.return_value = Mock(bytes_sent=0, bytes_recv=now * bytes_per_second)

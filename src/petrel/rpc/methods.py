@@ -45,6 +45,13 @@ class LinkQuality(NamedTuple):
     outage_count: int = 0
 
 
+class CpuSupply(NamedTuple):
+    """Nodes with equal `pool_id` run on the same CPUs of one machine, under equal quotas."""
+
+    available_cores: float = 0
+    pool_id: int = 0
+
+
 class NodeStatus(Struct, frozen=True, array_like=True):
     """`is_operational`: the node reaches the quorum and has a current storage epoch.
 
@@ -66,14 +73,23 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     has_slow_cpu: bool = False
     reaches_majority: bool = True
     link: LinkQuality = LinkQuality()
+    cpu: CpuSupply = CpuSupply()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
 
     @property
+    def is_slow(self) -> bool:
+        return self.has_slow_disk or self.has_slow_link or self.has_slow_cpu
+
+    @property
+    def is_impaired(self) -> bool:
+        """Unlike the loss of the quorum, which affects all nodes, this is a reason to avoid one."""
+        return self.is_slow or self.has_storage_fault
+
+    @property
     def is_fit(self) -> bool:
         """Whether the node's disk, link and CPU can do a share of the work without delaying it."""
-        is_slow = self.has_slow_disk or self.has_slow_link or self.has_slow_cpu
-        return self.is_operational and not (is_slow or self.has_storage_fault)
+        return self.is_operational and not self.is_impaired
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
         """Whether only the measurements differ, and neither disk or both are full."""

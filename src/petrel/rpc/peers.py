@@ -136,6 +136,16 @@ class Peers(PeerTransport):
         fit_nodes = sorted(index for index, status in self.statuses.items() if status.is_fit)
         return fit_nodes if len(fit_nodes) >= self.quorum_size else self.list_operational_nodes()
 
+    def list_unfit_nodes(self) -> set[int]:
+        """Return the serving nodes whose work the fit ones do."""
+        return set(self.list_operational_nodes()).difference(self.list_fit_nodes())
+
+    def list_substitutes(self) -> list[NodeStatus]:
+        """Return the other voters that could do this node's work."""
+        voters = self.registry.node_list.voters - {self.node_index}
+        statuses = (self.statuses[i] for i in self.list_writable_nodes() if i in voters)
+        return [status for status in statuses if status.is_ready and not status.has_storage_fault]
+
     @property
     def quorum_size(self) -> int:
         return len(self.registry.node_list.voters) // 2 + 1
@@ -152,8 +162,16 @@ class Peers(PeerTransport):
         return node_index in self.statuses and self.statuses[node_index].has_slow_link
 
     def is_suspended(self, node_index: int) -> bool:
-        is_slow_peer = node_index != self.node_index and self.has_slow_link(node_index)
-        return is_slow_peer or super().is_suspended(node_index)
+        """Every unfit peer is suspended, unless the whole cluster has stopped serving."""
+        status = self.statuses.get(node_index)
+        if status is None or status.is_fit or node_index == self.node_index:
+            return self.has_lagged(node_index)
+        has_quorum = len(self.list_operational_nodes()) >= self.quorum_size
+        return status.is_impaired or has_quorum or self.has_lagged(node_index)
+
+    def has_lagged(self, node_index: int) -> bool:
+        """Whether this node has suspended the node, whatever its status says."""
+        return super().is_suspended(node_index)
 
     def list_writable_nodes(self) -> list[int]:
         return [i for i in self.list_operational_nodes() if self.statuses[i].usable_bytes > 0]
@@ -167,13 +185,12 @@ class Peers(PeerTransport):
 
         def get_rank(index: int) -> tuple[bool, ...]:
             status = self.statuses[index]
-            faults = status.has_failed_step, status.has_storage_fault
             is_able = status.is_ready and status.reaches_majority
             return (
                 not is_able,
                 not status.is_ready,
-                *faults,
-                status.has_slow_disk,
+                status.has_failed_step,
+                not status.is_fit,
                 status.usable_bytes == 0,
             )
 

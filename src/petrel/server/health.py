@@ -33,10 +33,11 @@ from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
+from petrel.server.fitness import FitnessMonitor
 from petrel.server.fragments.local import LocalFragments
 from petrel.server.reference_records import apply_reference_records
 from petrel.server.restore_loader import load_restore_plan
-from petrel.server.slow_link import SLOW_LINK_REASON, SlowLinkMonitor
+from petrel.server.slow_link import SLOW_LINK_REASON
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
 from petrel.storage.disk_forecast import DiskForecast
@@ -65,7 +66,9 @@ class NodeHealth:
         get_membership: Callable[[], Membership],
         count_waiting_uploads: Callable[[], int],
         join_cluster: Callable[[], Awaitable[None]],
+        fitness: FitnessMonitor,
     ) -> None:
+        self.fitness = fitness
         self.get_membership = get_membership
         self._peers = peers
         self._store = store
@@ -85,7 +88,7 @@ class NodeHealth:
         self._has_caught_up = False
         self._usable_bytes = 0
         self.is_disk_full = False
-        self.slow_link = SlowLinkMonitor(peers, supervisor)
+        self.slow_link = fitness.slow_link
         self.disk_forecast = DiskForecast()
 
     @property
@@ -178,22 +181,25 @@ class NodeHealth:
         return SLOW_LINK_REASON if self.slow_link.is_slow else None
 
     def get_status(self) -> NodeStatus:
-        self.slow_link.update_state(self._has_caught_up)
+        is_round_active = self.get_status_interval_seconds() < IDLE_STATUS_INTERVAL_SECONDS
+        self.fitness.update_state(self._has_caught_up, is_round_active)
         voters = self._peers.registry.node_list.voters
         return NodeStatus(
             self._peers.node_index,
             self._get_outage_reason() is None,
             self.get_unready_reason() is None,
             self._usable_bytes,
-            self._supervisor.has_slow_disk,
+            self.fitness.has_slow_disk,
             self.is_diverged or find_branch_directory(self._data_path) is not None,
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
             has_storage_fault=self._fragments.storage_fault is not None,
             has_failed_step=self._describe_step_failure() is not None,
             has_slow_link=self.slow_link.is_slow,
+            has_slow_cpu=self.fitness.has_slow_cpu,
             reaches_majority=len(voters & self._peers.statuses.keys()) >= self._peers.quorum_size,
             link=self._peers.get_link_quality(),
+            cpu=self.fitness.cpu_meter.get_supply(),
         )
 
 

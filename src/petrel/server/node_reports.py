@@ -95,6 +95,7 @@ class NodeReporter:
             started_at=self._started_at,
             fault=health.describe_fault(),
             witness_error=min(self._witness_bucket.errors.values(), default=None),
+            slow_cpu_detail=health.fitness.describe_slow_cpu(),
         )
 
     async def _fetch_report(self, index: int, task: str) -> NodeReport:

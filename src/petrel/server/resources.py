@@ -64,7 +64,7 @@ def detect_budget(config: NodeConfig, root: Path = Path("/")) -> ResourceBudget:
     sharing_count = sum(
         config.nodes[i].host == own_host for i in config.first_node_list.present_nodes
     )
-    shared_cores = min([os.cpu_count() or 1, *_read_core_limits(root)])
+    shared_cores = min(os.cpu_count() or 1, read_core_limit(root))
     core_count = min(len(os.sched_getaffinity(0)), math.ceil(shared_cores / sharing_count))
     core_count = config.core_count or core_count
     memory_bytes = min([psutil.virtual_memory().total, *_read_memory_limits(root)]) // sharing_count
@@ -73,10 +73,11 @@ def detect_budget(config: NodeConfig, root: Path = Path("/")) -> ResourceBudget:
     return ResourceBudget(core_count, memory_bytes, max(0, memory_bytes - BASE_MEMORY_BYTES) // 2)
 
 
-def _read_core_limits(root: Path) -> Iterator[float]:
-    for names in (["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]):
-        for quota, period in _read_limits(root, "cpu", names):
-            yield quota / period
+def read_core_limit(root: Path = Path("/")) -> float:
+    """Return the smallest CPU quota of this process's control groups, or infinity."""
+    file_names = ["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]
+    limits = (limit for names in file_names for limit in _read_limits(root, "cpu", names))
+    return min((quota / period for quota, period in limits), default=math.inf)
 
 
 def _read_memory_limits(root: Path) -> Iterator[int]:

@@ -2,14 +2,10 @@
 
 import math
 import time
-from contextlib import suppress
 
 import psutil
 import structlog
 
-from petrel.etcd.client import EtcdError
-from petrel.etcd.supervisor import MemberSupervisor
-from petrel.rpc.methods import NodeStatus
 from petrel.rpc.peers import Peers
 from petrel.rpc.slow_links import MIN_SLOW_QUALITY, SlowLinkDetector
 
@@ -23,9 +19,8 @@ logger = structlog.get_logger()
 
 
 class SlowLinkMonitor:
-    def __init__(self, peers: Peers, supervisor: MemberSupervisor) -> None:
+    def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._supervisor = supervisor
         self._detector = SlowLinkDetector()
         self._traffic_sample: tuple[float, int, int] | None = None
         self._bytes_per_second = 0.0
@@ -45,7 +40,7 @@ class SlowLinkMonitor:
             self._measure_traffic(now)
         else:
             self._traffic_sample, self._bytes_per_second = None, 0
-        substitutes = self._list_substitutes() if has_caught_up else []
+        substitutes = self._peers.list_substitutes() if has_caught_up else []
         self._detector.update_state(
             link,
             self._bytes_per_second if has_sample else math.inf,
@@ -56,19 +51,6 @@ class SlowLinkMonitor:
         )
         if self.is_slow and not was_slow:
             logger.warning("slow link", **link._asdict())
-
-    async def transfer_leadership(self) -> None:
-        """No effect unless the link is slow and this node's etcd member leads."""
-        if self.is_slow and (substitutes := self._list_substitutes()):
-            best = min(substitutes, key=lambda status: (status.has_slow_disk, status.link))
-            with suppress(EtcdError):
-                await self._supervisor.transfer_leadership(best.node_index)
-
-    def _list_substitutes(self) -> list[NodeStatus]:
-        peers = self._peers
-        voters = peers.registry.node_list.voters - {peers.node_index}
-        statuses = (peers.statuses[i] for i in peers.list_writable_nodes() if i in voters)
-        return [status for status in statuses if status.is_ready and not status.has_storage_fault]
 
     def _measure_traffic(self, now: float) -> None:
         """Take the busier direction, over all interfaces of the network namespace."""

@@ -144,6 +144,11 @@ class MemberSupervisor:
         """Whether a quorum of other nodes syncs several times faster than this one."""
         return self._slow_disk.is_slow
 
+    def list_process_ids(self) -> list[int]:
+        """Return the ID of the member's process, if it runs."""
+        monitor = self._get_live_monitor()
+        return [] if monitor is None else [monitor.process.process_id]
+
     async def transfer_leadership(self, node_index: int) -> None:
         """Raises EtcdError unless this member leads."""
         await self._get_admin(self._peers.node_index).transfer_leadership(node_index)

@@ -74,6 +74,7 @@ class NodeReport(Struct, frozen=True):
     `is_joining`: the node was added and has no vote yet, so its absence is no failure.
     `is_absent`: the node has been silent for over a minute, and no recovery waits for it.
     `witness_error` says why the node cannot use its `witness_url`.
+    `slow_cpu_detail` is set while other nodes do its work because it is short of CPU time.
     """
 
     index: int
@@ -97,6 +98,7 @@ class NodeReport(Struct, frozen=True):
     is_joining: bool = False
     is_absent: bool = False
     witness_error: str | None = None
+    slow_cpu_detail: str | None = None
 
     @property
     def can_store_uploads(self) -> bool:

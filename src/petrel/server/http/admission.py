@@ -8,6 +8,8 @@ from petrel.metadata import records
 from petrel.metadata.cluster import migrations
 from petrel.metadata.cluster.task_views import sum_round_numbers
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.messages import SLOW_NODE_HEADER
+from petrel.rpc.peers import Peers
 from petrel.server.http.exchange import EXCHANGE, DeferredAnswerError
 from petrel.server.http.frontend.messages import ExcludedTokens, hash_bearer_token
 from petrel.server.http.responses import create_problem_response
@@ -48,6 +50,13 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
     if is_uncharged and not exchange.head.is_first:
         response.force_close()
     return response
+
+
+async def announce_slowness(peers: Peers, _: web.Request, response: web.StreamResponse) -> None:
+    """An unfit node still serves, because a site may reach no other one."""
+    own = peers.statuses.get(peers.node_index)
+    if own is not None and own.is_impaired and peers.node_index in peers.list_unfit_nodes():
+        response.headers[SLOW_NODE_HEADER] = "1"
 
 
 async def read_json_body(request: web.Request, max_bytes: int) -> bytes:

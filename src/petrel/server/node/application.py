@@ -6,7 +6,13 @@ from aiohttp import web
 from cryptography import x509
 
 from petrel.server.http.access import Authorizer
-from petrel.server.http.admission import SCHEDULER, SLOW_LINK, STORE, admit_request
+from petrel.server.http.admission import (
+    SCHEDULER,
+    SLOW_LINK,
+    STORE,
+    admit_request,
+    announce_slowness,
+)
 from petrel.server.http.endpoints import EndpointHandlers
 from petrel.server.http.openapi import create_document, encode_document
 from petrel.server.http.operator.actions import OperatorActions
@@ -56,6 +62,7 @@ def create_application(services: Services) -> web.Application:
     endpoints = create_endpoint_handlers(services)
     application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)
+    application.on_response_prepare.append(partial(announce_slowness, services.core.peers))
     actions = OperatorActions(services.core.store, services.schedule_monitor.get_time)
     application.cleanup_ctx.append(actions.count_history.follow_mirror)
 

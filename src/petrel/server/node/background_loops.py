@@ -207,8 +207,8 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
     changing: list[Table[Any]] = [NODE_LIST, MEMBERSHIP, BLOB_CONFIRMATIONS, ROUNDS, EPOCHS]
     return [
         Loop(
-            health.slow_link.transfer_leadership,
-            is_pending=lambda: health.slow_link.is_slow,
+            health.fitness.transfer_leadership,
+            is_pending=lambda: health.fitness.should_yield_leadership,
             poll_seconds=1,
             idle_seconds=3600,
             needs_cluster=False,

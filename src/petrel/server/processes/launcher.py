@@ -34,6 +34,9 @@ logger = structlog.get_logger()
 
 
 class Launcher(Protocol):
+    worker_ids: set[int]
+    """The process IDs of the workers that `kill_worker` has not ended."""
+
     async def start_worker(self, name: str) -> tuple[int, socket.socket]:
         """Return a new process's ID, and a connection to its `serve_channel`. Raises OSError."""
 
@@ -44,6 +47,7 @@ class ForkingLauncher:
     """Construct it after the imports, and before the process has a thread, a lock or a port."""
 
     def __init__(self) -> None:
+        self.worker_ids: set[int] = set()
         self._requests, requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
 
         def serve_requests() -> None:
@@ -78,9 +82,11 @@ class ForkingLauncher:
         except BaseException:
             connection.close()
             raise
-        return int.from_bytes(reply), connection
+        self.worker_ids.add(process_id := int.from_bytes(reply))
+        return process_id, connection
 
     def kill_worker(self, process_id: int) -> None:
+        self.worker_ids.discard(process_id)
         with suppress(psutil.NoSuchProcess):
             # The ID of a worker that has ended may belong to another process by now.
             if (process := psutil.Process(process_id)).ppid() == self._process_id:

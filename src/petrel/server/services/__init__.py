@@ -12,6 +12,8 @@ from petrel.metadata.recovery.lost_changes import is_recovery_unconfirmed
 from petrel.protocol.errors import NotFoundError, UnavailableError
 from petrel.protocol.tasks import DEFAULT_TASK, check_task_name
 from petrel.server.config import NodeDirectory
+from petrel.server.cpu_meter import CpuMeter
+from petrel.server.fitness import FitnessMonitor
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.membership_changes import MembershipChanges
 from petrel.server.node_reports import NodeReporter
@@ -51,6 +53,10 @@ class Services(TaskServices):
         self._recovery_lock = asyncio.Lock()
         self._has_joined = False
         self._last_rollback_id: str | None = None
+        cpu_meter = CpuMeter(
+            core.budget.core_count,
+            lambda: [*launcher.worker_ids, *core.supervisor.list_process_ids()],
+        )
         self.health: NodeHealth = NodeHealth(
             peers,
             store,
@@ -65,6 +71,7 @@ class Services(TaskServices):
             core.get_membership,
             core.gateways.count_waiting_uploads,
             self._join_cluster,
+            FitnessMonitor(peers, core.supervisor, cpu_meter),
         )
         self.node_reporter: NodeReporter = NodeReporter(
             directory,

@@ -44,6 +44,7 @@ from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.server.upload.activity import ActivityMonitor
 from petrel.server.upload.attempt_budget import AttemptBudget
+from petrel.server.upload.holders import select_holders
 from petrel.server.upload.lost_attempts import LOSS_ERROR_CODES, LostAttempts
 from petrel.server.upload.messages import AttemptPlan, BodyDescription, StoragePlan, UploadActivity
 from petrel.server.upload.prefix_recovery import read_slices
@@ -373,7 +374,7 @@ class Gateway:
         has_attempts = self._store.snapshot.get(table, request.site_name)
         if has_attempts and (archived := await self._saver.find_archived_upload(request)):
             return archived
-        holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
+        holders = self._select_holders(get_newest_round(self._store.snapshot))
         operational_nodes = self._peers.list_operational_nodes()
         body_digest = self._compute_body_digest(request, attempt.body)
         record = Attempt(attempt.id, self._peers.node_index, holders, body_digest)
@@ -457,15 +458,11 @@ class Gateway:
         declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"
         return self._keyring.compute_digest("body", declaration)[:16].hex()
 
-    def _select_holders(self, membership: Membership) -> tuple[int, ...]:
-        """Return the writable members, without faulty or suspended ones if the others suffice."""
-        writable = [
-            node for node in self._peers.list_writable_nodes() if node in membership.node_ids
-        ]
-        healthy = [node for node in writable if not self._peers.statuses[node].has_storage_fault]
-        preferred = [node for node in healthy if not self._peers.is_suspended(node)]
-        sufficient = (each for each in (preferred, healthy) if len(each) >= membership.copy_count)
-        return tuple(next(sufficient, writable))
+    def _select_holders(self, round_: Round) -> tuple[int, ...]:
+        membership, redundancy = round_.membership, round_.settings.storage.redundancy
+        peers, statuses = self._peers, self._peers.statuses
+        members = [statuses[i] for i in peers.list_writable_nodes() if i in membership.node_ids]
+        return select_holders(members, peers.has_lagged, membership, redundancy)
 
     def _check_holders(
         self, holders: tuple[int, ...], operational_nodes: list[int], membership: Membership

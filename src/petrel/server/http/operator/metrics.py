@@ -129,9 +129,15 @@ class MetricsHandlers:
         )
         yield _create_labelled_gauge(
             "node_slow",
-            "1 if a node within reach has a much slower disk or link than a quorum.",
+            "1 if a node within reach has a much slower disk, link or CPU than a quorum.",
             "node",
-            {str(i): s.has_slow_disk or s.has_slow_link for i, s in peers.statuses.items()},
+            {str(index): status.is_slow for index, status in peers.statuses.items()},
+        )
+        yield _create_labelled_gauge(
+            "node_available_cores",
+            "Cores that a node within reach uses or finds idle.",
+            "node",
+            {str(index): status.cpu.available_cores for index, status in peers.statuses.items()},
         )
         membership = get_membership(self.store.snapshot)
         yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)

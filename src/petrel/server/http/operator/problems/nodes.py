@@ -26,6 +26,7 @@ def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_witness_errors(status.nodes)
     yield from _find_low_disks(status.nodes)
     yield from _find_slow_disks(status.nodes)
+    yield from _find_slow_cpus(status.nodes)
     yield from _find_expiring_certificates(status.nodes, status.server_time)
     yield from _find_repairs(status.nodes)
     if status.pending_node_steps:
@@ -207,6 +208,20 @@ def _find_slow_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
             f"Slow disk on {_format_nodes(slow)}",
             ["The other nodes sync several times faster. Uploads may take much longer."],
             "Find what else uses that disk, or replace it.",
+        )
+
+
+def _find_slow_cpus(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if slow := [node for node in nodes if node.slow_cpu_detail]:
+        yield ClusterProblem(
+            "slow_cpu",
+            "warning",
+            f"Too little CPU time on {_format_nodes(slow)}",
+            [
+                *(f"Node {node.index}: {node.slow_cpu_detail}" for node in slow),
+                "The other nodes do the work until the shortage and the current round have ended.",
+            ],
+            "Find what else uses that machine or its host, or raise its CPU quota.",
         )
 
 

@@ -1,0 +1,34 @@
+"""Choosing the nodes that store a new attempt. Any f + 1 or more give a receipt's durability."""
+
+from collections.abc import Callable, Sequence
+
+from petrel.placement.membership import Membership
+from petrel.placement.placement import Placement
+from petrel.protocol.settings import Redundancy
+from petrel.rpc.methods import NodeStatus
+
+MAX_SIZE_FACTOR = 1.1
+"""With fewer holders, a stripe has fewer data fragments, and so more bytes per slice."""
+
+
+def select_holders(
+    writable: Sequence[NodeStatus],
+    has_lagged: Callable[[int], bool],
+    membership: Membership,
+    redundancy: Redundancy,
+) -> tuple[int, ...]:
+    """Return the writable members, without faulty, lagging or slow ones if the others suffice.
+
+    A receipt does not wait for the slowest holder, so a slow one is omitted only if that is cheap.
+    """
+    placement, copy_count = Placement(membership), membership.copy_count
+
+    def get_relative_size(holders: Sequence[NodeStatus]) -> float:
+        return len(holders) / placement.choose_data_fragment_count(redundancy, len(holders))
+
+    healthy = [status for status in writable if not status.has_storage_fault]
+    timely = [status for status in healthy if not has_lagged(status.node_index)]
+    holders = next((each for each in (timely, healthy) if len(each) >= copy_count), writable)
+    fit = [status for status in holders if status.is_fit]
+    is_cheap = get_relative_size(fit) <= MAX_SIZE_FACTOR * get_relative_size(holders)
+    return tuple(s.node_index for s in (fit if is_cheap and len(fit) >= copy_count else holders))
