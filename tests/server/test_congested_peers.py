@@ -3,6 +3,7 @@
 import asyncio
 import math
 import socket
+from contextlib import nullcontext
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
@@ -18,9 +19,11 @@ from petrel.server.processes.channel import WorkerLostError
 TIMEOUT_SECONDS = 120
 
 
-def create_detector(call_peer, control_info, ack_age_seconds):
+def create_detector(call_peer, control_info, ack_age_seconds, data_age_seconds=math.inf):
     async def has_fragment_connection(node_index, condition):
-        return condition(TcpInfo(ack_age_seconds=ack_age_seconds))
+        return condition(
+            TcpInfo(data_age_seconds=data_age_seconds, ack_age_seconds=ack_age_seconds)
+        )
 
     control = Mock(sent_byte_count=100, received_at=-math.inf, read_tcp_info=lambda: control_info)
     bulk = Mock(received_at=-math.inf)
@@ -56,6 +59,25 @@ async def test_status_timeout_is_ignored_only_for_a_congested_link(
             await exchange
     else:
         assert await exchange == "status"
+
+
+@pytest.mark.parametrize(
+    ("data_age_seconds", "max_lateness_seconds", "is_failed"),
+    [
+        pytest.param(0.1, math.inf, False, id="late"),
+        pytest.param(2, math.inf, True, id="paused"),
+        pytest.param(0.1, -1, True, id="hung"),
+    ],
+)
+async def test_late_main_process_is_awaited_while_its_workers_reply(
+    monkeypatch, data_age_seconds, max_lateness_seconds, is_failed
+):
+    monkeypatch.setattr(failure_detector, "MAX_LATENESS_SECONDS", max_lateness_seconds)
+    call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
+    control_info = TcpInfo(acknowledged_byte_count=150)
+    detector, _ = create_detector(call_peer, control_info, 0.1, data_age_seconds)
+    with pytest.raises(SilentPeerError) if is_failed else nullcontext():
+        assert await detector.exchange_status(None, lambda: -math.inf) == "status"
 
 
 async def test_hung_or_lost_worker_neither_hides_progress_nor_blocks_the_answer(monkeypatch):

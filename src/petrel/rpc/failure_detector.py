@@ -5,7 +5,8 @@ timeouts therefore show a lost machine within a second, without suspecting a sat
 process that is paused or hung is found later, by the timeout of the status exchange.
 
 A burst of uploads can delay or drop the packets of the control connection for seconds. Neither
-signal then counts while the peer acknowledges fragments (journal/simultaneous-burst.md).
+signal then counts while the peer acknowledges fragments (journal/simultaneous-burst.md). A burst
+also makes a peer's event loop late, which is no failure while its byte workers still reply.
 """
 
 import asyncio
@@ -29,6 +30,10 @@ MAX_ACK_AGE_SECONDS = 1.0
 """At a status timeout. It is shorter than that timeout by more than a round trip."""
 MAX_CONGESTION_SECONDS = 10.0
 """A control connection that stalls alone for this long is replaced."""
+MAX_REPLY_AGE_SECONDS = 1.5
+"""At a status timeout, so the reply is younger than the request."""
+MAX_LATENESS_SECONDS = 5.0
+"""After this time, a main process counts as hung even if its byte workers reply."""
 CHECK_INTERVAL_SECONDS = 0.1
 LATE_REPLY_SECONDS = 0.02
 BULK_PROBE_INTERVAL_SECONDS = 2.0
@@ -89,13 +94,13 @@ class FailureDetector:
                 lambda: checks.append(spawn_task(self._check_machine(get_last_contact_time))),
             )
         )
-        timeout_at = time.monotonic() + MAX_CONGESTION_SECONDS
+        first_started_at = time.monotonic()
         try:
             while True:
                 started_at, offset = time.monotonic(), self._control.sent_byte_count
                 with suppress(PeerTimeoutError):
                     return await self._transport.call(self._node_index, EXCHANGE_STATUS, own_status)
-                if time.monotonic() > timeout_at or not await self._is_request_delayed(offset):
+                if not await self._is_peer_delayed(offset, time.monotonic() - first_started_at):
                     await self._require_traffic(self._control, started_at)
         finally:
             for check in checks:
@@ -113,18 +118,28 @@ class FailureDetector:
 
         while not is_suspected():
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        if not await self._has_fragment_ack(MIN_SILENCE_SECONDS) and is_suspected():
+        has_ack = await self._has_fragment_connection(
+            self._node_index, lambda info: info.ack_age_seconds < MIN_SILENCE_SECONDS
+        )
+        if not has_ack and is_suspected():
             self.has_lost_packets = True
             self._control.close()
 
-    async def _is_request_delayed(self, offset: int) -> bool:
-        """The kernel of a paused peer would have acknowledged the request at byte `offset`."""
-        is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
-        return is_in_flight and await self._has_fragment_ack(MAX_ACK_AGE_SECONDS)
+    async def _is_peer_delayed(self, offset: int, silent_seconds: float) -> bool:
+        """Return whether the fragment connections explain a status timeout.
 
-    async def _has_fragment_ack(self, max_age_seconds: float) -> bool:
-        return await self._has_fragment_connection(
-            self._node_index, lambda info: info.ack_age_seconds < max_age_seconds
+        The kernel of a paused peer would have acknowledged the request at byte `offset`, and its
+        workers would not reply.
+        """
+        is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
+        may_be_congested = is_in_flight and silent_seconds < MAX_CONGESTION_SECONDS
+        may_be_late = silent_seconds < MAX_LATENESS_SECONDS
+        return (may_be_congested or may_be_late) and await self._has_fragment_connection(
+            self._node_index,
+            lambda info: (
+                (may_be_congested and info.ack_age_seconds < MAX_ACK_AGE_SECONDS)
+                or (may_be_late and info.data_age_seconds < MAX_REPLY_AGE_SECONDS)
+            ),
         )
 
     def probe_bulk_connection_if_due(self) -> None:
