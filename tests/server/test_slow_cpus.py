@@ -37,6 +37,19 @@ def test_available_cores(own, busy, idle, steal, max_cores, expected_cores):
     assert compute_usage(first, last, max_cores).available_cores == pytest.approx(expected_cores)
 
 
+def test_meter_reads_only_its_own_cpus_and_counts_nice_time_as_taken(tmp_path, monkeypatch):
+    monkeypatch.setattr(cpu_meter, "STAT_PATH", stat_path := tmp_path / "stat")
+    monkeypatch.setattr(cpu_meter, "read_core_limit", lambda: math.inf)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {2, 10})
+    meter = CpuMeter(2, list)
+    for now in (0, 100):
+        ticks = now * os.sysconf("SC_CLK_TCK")
+        idle, nice = f"0 0 0 {ticks} 0 0 0 0 0 0", f"0 {ticks} 0 0 0 0 0 0 0 0"
+        stat_path.write_text(f"cpu  {idle}\ncpu1 {idle}\ncpu2 {nice}\ncpu10 {idle}\nctxt 1\n")
+        meter.record_sample(now)
+    assert meter.usage.available_cores == pytest.approx(1, abs=0.1)
+
+
 def test_meter_counts_the_time_of_the_nodes_other_processes():
     code = "import time\nwhile time.process_time() < 0.3: pass\nprint(flush=True)\ninput()"
     process_ids = []

@@ -21,6 +21,7 @@ from petrel.server.resources import read_core_limit
 WINDOW_SECONDS = 3.0
 STEAL_PRIOR_FRACTION = 0.05
 """Of the elapsed core-seconds. At idle, most steal time is the latency of wakeups."""
+STAT_PATH = Path("/proc/stat")
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -30,8 +31,8 @@ class CpuSample(NamedTuple):
     measured_at: float
     own_seconds: float
     busy_seconds: float
+    """It includes nice time: a nice value has no effect between control groups."""
     idle_seconds: float
-    """It includes the time of processes with a positive nice value, which yield to the node."""
     steal_seconds: float
 
 
@@ -99,12 +100,12 @@ class CpuMeter:
 def _read_cpu_seconds(cpus: Iterable[int]) -> tuple[float, float, float]:
     """Return the busy, idle and steal time. psutil does not name the CPUs, which may have gaps."""
     names, busy, idle, steal = {f"cpu{index}" for index in cpus}, 0, 0, 0
-    for line in Path("/proc/stat").read_text().splitlines():
+    for line in STAT_PATH.read_text().splitlines():
         name, _, values = line.partition(" ")
         if name in names:
             user, nice, system, unused, iowait, irq, softirq, stolen = map(int, values.split()[:8])
-            busy += user + system + irq + softirq
-            idle += nice + unused + iowait
+            busy += user + nice + system + irq + softirq
+            idle += unused + iowait
             steal += stolen
     tick_rate = os.sysconf("SC_CLK_TCK")
     return busy / tick_rate, idle / tick_rate, steal / tick_rate
