@@ -7,6 +7,7 @@ Version 7 only fixes bugs. Each has its own entry:
 - [Agreeing sites were disputed](bugs/agreeing-sites-are-disputed.md)
 - [Frozen labels returned as trusted](bugs/frozen-labels-return-as-trusted.md)
 - [The projection left the votes](bugs/projection-leaves-the-votes.md)
+- [Its fix withheld most rows of hard class labels](hard-class-labels.md)
 - [Colluders widened the window](bugs/image-types-widen-the-window.md)
 - [The longest step exceeded the guarantee](bugs/longest-step-exceeds-guarantee.md)
 

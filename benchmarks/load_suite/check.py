@@ -341,6 +341,7 @@ def release_images(
             parameters.stride,
             parameters.support_width,
             parameters.has_level_correction,
+            bool(parameters.has_hard_votes),
             partial(sample_finding, index),
         )
         state[:, index] = finding.release_cells(parent_state[:, index])

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
 
 Integers = NDArray[np.int64]
 Radii = tuple[Integers | int, ...]
@@ -49,6 +49,7 @@ class ReferenceFinding:
     stride: int
     support_width: int
     has_level_correction: bool
+    has_hard_votes: bool
     sample_noise: Callable[[int], Integers]
     """Takes the index of a pass, and returns one sample per image."""
 
@@ -203,13 +204,22 @@ class ReferenceFinding:
 
     def _sum_residuals(self, codes: Integers, radii: Radii) -> Integers:
         distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
-        clipped = distances.clip(np.int16(-radii[0]), np.int16(radii[1])) * has_voted
         counts, budget, width = has_voted.sum(axis=0), self.fault_budget, sum(radii)
+        if self.has_hard_votes:  # Shares and exact radii are in 256ths.
+            min_shares = (-(-128 * self.safe_vote_count // np.maximum(counts, 1))).clip(64, 128)
+            shares = (256 * get_decoding_table()[codes].astype(float)).astype(np.int64)
+            exact_radii = width * shares.clip(min_shares, 256 - min_shares)
+            radii = _divide_rounding(exact_radii, 256), width - _divide_rounding(exact_radii, 256)
+        clipped = distances.clip(np.int16(-radii[0]), np.int16(radii[1])) * has_voted
         is_limited = self.is_in_correlated_group | self.is_excluded
         residual_sums, joint_sums = (
             np.einsum("i,ij->j", self.weights * is_member, clipped)
             for is_member in (~is_limited, is_limited)
         )
+        if self.has_hard_votes:
+            for sums, is_member in ((residual_sums, ~is_limited), (joint_sums, is_limited)):
+                total_weights = np.einsum("i,ij->j", self.weights * is_member, has_voted)
+                sums += (256 * radii[0] - exact_radii) * total_weights // 256
         limits = width * np.einsum("i,ij->j", self.weights, has_voted) // 40
         sizes = np.abs(joint_sums)
         folded = np.sign(joint_sums) * np.minimum(sizes, 2 * limits - sizes).clip(0)

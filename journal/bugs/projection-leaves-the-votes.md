@@ -27,7 +27,7 @@ A fixed limit looked sufficient on the five-class benchmark, where it withheld a
 
 ## Cost
 
-Hard labels lose the rows without a clear majority: 52% with five grades and a deviation of 0.7 grades, and 89% with ten grades and a deviation of 1. On 0.5.0, 29% and 80% of the rows had a wrong label there. The images of a class that most sites give to another class are all withheld. Recovering those rows needs an estimate of the votes' shares, which the centers hold only below their noise; we did not build one.
+With this fix alone, hard labels lose the rows without a clear majority: 52% with five grades and a deviation of 0.7 grades, and 89% with ten grades and a deviation of 1. On 0.5.0, 29% and 80% of the rows had a wrong label there. The images of a class that most sites give to another class are all withheld. [Shifted windows](../hard-class-labels.md) have since recovered most rows of hard labels.
 
 ## Test
 

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 
 from petrel.aggregation import AggregationSettings, RoundInputs, compute_fault_budgets
 from petrel.aggregation.statistics import (
@@ -71,6 +72,7 @@ def create_statistics(
     is_in_correlated_group=False,
     outlier_step=0,
     stride=3,
+    has_hard_votes=False,
 ):
     """Return statistics with `weights` [site, finding] and no calibration."""
     sites = np.zeros(np.shape(weights), SITE_DTYPE)
@@ -86,6 +88,7 @@ def create_statistics(
         is_excluded, Group.CONCENTRATED, Group.CORRELATED * is_in_correlated_group
     )
     window = Window(window_width // 3, window_width - window_width // 3)
-    return SiteStatistics(
-        sites, [FindingParameters(window, step, precision, outlier_step, stride)] * sites.shape[1]
+    finding = FindingParameters(
+        window, step, precision, outlier_step, stride, has_hard_votes=has_hard_votes or UNSET
     )
+    return SiteStatistics(sites, [finding] * sites.shape[1])

@@ -69,6 +69,10 @@ def miscalibrate_sites(rng, statistics):
 @settings(PROPERTY, max_examples=20)
 @given(SEEDS, st.sampled_from([1e-6, 2, 16, 256]), st.integers(3, 60), st.integers(8, 96))
 def test_every_round_equals_the_reference(seed, sigma, width, step):
+    check_rounds_against_reference(seed, sigma, width, step)
+
+
+def check_rounds_against_reference(seed, sigma, width, step, has_hard_votes=False):
     rng = np.random.default_rng(seed)
     shape = (int(rng.choice([12, 150, 700])), 3, 40)
     inputs = create_inputs(*shape[:2], min_contributors=5, noise_sigma_logits=sigma)
@@ -89,6 +93,7 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             is_in_correlated_group=rng.random(shape[:2]) < rng.uniform(0, 0.6, 3),
             outlier_step=int(rng.integers(214)),
             stride=int(rng.integers(1, 4)),
+            has_hard_votes=has_hard_votes,
         )
         miscalibrate_sites(rng, statistics)
         codes = generate_votes(rng, shape).reshape(-1, 40)
@@ -115,7 +120,7 @@ def test_trusted_label_stays_near_the_raw_honest_votes_for_any_calibration(seed,
     check_distance_from_honest_votes(seed, width, step, is_miscalibrated=True)
 
 
-def check_distance_from_honest_votes(seed, width, step, is_miscalibrated):
+def check_distance_from_honest_votes(seed, width, step, is_miscalibrated, has_hard_votes=False):
     """The faulty sites have all the weight that they can, and any honest site may be screened."""
     rng = np.random.default_rng(seed)
     votes = generate_votes(rng, (200, 1, 300))
@@ -124,7 +129,13 @@ def check_distance_from_honest_votes(seed, width, step, is_miscalibrated):
         rng.random((200, 1)) < rng.choice([0, 0.4])
     )
     statistics = create_statistics(
-        weights, False, width, step, is_in_correlated_group=is_in_correlated_group, outlier_step=213
+        weights,
+        False,
+        width,
+        step,
+        is_in_correlated_group=is_in_correlated_group,
+        outlier_step=213,
+        has_hard_votes=has_hard_votes,
     )
     margin = 2
     if is_miscalibrated:
@@ -171,11 +182,19 @@ def test_faulty_sites_cannot_hold_a_trusted_label_where_the_honest_votes_were(
 @PROPERTY
 @given(SEEDS, st.integers(3, 192))
 def test_one_vote_changes_a_residual_sum_by_at_most_the_sensitivity(seed, width):
+    check_sensitivity(seed, width)
+
+
+def check_sensitivity(seed, width, has_hard_votes=False):
     rng = np.random.default_rng(seed)
     votes, weights = generate_votes(rng, (60, 1, 2000)), rng.choice([1, 5, MAX_WEIGHT], (60, 1))
     is_excluded, is_in_correlated_group = rng.random((2, 60, 1)) < 0.3
     statistics = create_statistics(
-        weights, is_excluded, width, is_in_correlated_group=is_in_correlated_group
+        weights,
+        is_excluded,
+        width,
+        is_in_correlated_group=is_in_correlated_group,
+        has_hard_votes=has_hard_votes,
     )
     miscalibrate_sites(rng, statistics)
     centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)

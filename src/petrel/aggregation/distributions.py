@@ -12,10 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.hard_votes import MAX_LOW_CODE, MIN_HIGH_CODE, compute_vote_quantiles
 from petrel.aggregation.state import State, Tier, get_cell_codes, get_tiers, replace_labels
 from petrel.aggregation.statistics import FindingParameters
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
+from petrel.protocol.codes import MAX_CODE, Codes, get_decoding_table
 
 PROBABILITY_ONE = 2**24
 """Every float16 probability is a multiple of its inverse."""
@@ -24,6 +25,7 @@ MAX_PROBABILITY_CHANGE, MAX_CHANGE_CODE = 0.04, 124
 MIN_SHIFT_LIMIT, SHIFT_LIMIT_CAPS = 14, (49, 70, 91)
 """In codes. A larger change may shift a label by the first, or by its class's vote spread."""
 SPREAD_QUANTILE = 1 / 4
+MIN_ROW_SUM = 0.99
 
 
 def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
@@ -33,11 +35,7 @@ def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
     distribution is about the distance from the median to the 90th percentile, but at most
     MIN_SHIFT_LIMIT beyond that percentile. `fault_budget` sites cannot widen unanimous votes.
     """
-    ordered = np.sort(np.ascontiguousarray(codes.T), axis=1, kind="stable")
-    last = (ordered != NAN_CODE).sum(axis=1) - 1
-    quartiles, deciles = (np.maximum(last // n, fault_budget).clip(max=last // 2) for n in (4, 10))
-    ranks = np.stack([quartiles, last // 2, last - quartiles, last - deciles], axis=1)
-    lower, medians, upper, top = np.take_along_axis(ordered, ranks, axis=1).T.astype(np.int32)
+    lower, medians, upper, top = compute_vote_quantiles(codes, fault_budget)
     spreads, result = np.minimum(upper - lower, top - medians + MIN_SHIFT_LIMIT), 0
     for cap in SHIFT_LIMIT_CAPS:
         # A shift by `cap` changes the other images' labels by less than MAX_PROBABILITY_CHANGE.
@@ -52,8 +50,9 @@ def project_state(
 ) -> State:
     """Give each row of `state` [image, class] its lowest tier, and labels that sum to 1.
 
-    A row is withheld if that would take a label far from its center. The state of a multi-label
-    task is returned unchanged.
+    A row is withheld if that would take a label far from its center. With hard votes, a class
+    whose votes are split may shift by any distance, and one with a low center never rises. The
+    state of a multi-label task is returned unchanged.
     """
     if not settings.has_classes:
         return state
@@ -61,28 +60,33 @@ def project_state(
         raise ValueError(f"state has {state.shape[1]} columns; expected {settings.class_count}")
     tiers = np.maximum(get_tiers(state).min(axis=1, keepdims=True), Tier.WITHHELD.value)
     codes = get_cell_codes(state)
-    projected, probabilities = project_codes(codes), _get_probability_table()
+    is_hard = np.array([bool(finding.has_hard_votes) for finding in findings])
+    max_codes = np.where(is_hard & (codes <= MAX_LOW_CODE), codes, MAX_CODE)
+    projected, probabilities = project_codes(codes, max_codes), _get_probability_table()
     changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
     max_shifts = [max(finding.vote_spread, MIN_SHIFT_LIMIT) for finding in findings]
     is_distant = np.abs(projected - codes) > max_shifts
     is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
-    tiers[is_distant.any(axis=1)] = Tier.WITHHELD
+    is_distant &= ~is_hard | (codes >= MIN_HIGH_CODE) & (projected < codes)
+    is_incomplete = probabilities.take(projected).sum(axis=1) < MIN_ROW_SUM * PROBABILITY_ONE
+    tiers[is_distant.any(axis=1) | is_incomplete] = Tier.WITHHELD
     return replace_labels(state, np.where(tiers > Tier.WITHHELD, projected, codes), tiers)
 
 
-def project_codes(codes: Integers) -> Integers:
+def project_codes(codes: Integers, max_codes: Integers | int = MAX_CODE) -> Integers:
     """Shift the logits of each row equally, until its probabilities sum to 1 within 0.01.
 
     That is the closest distribution by the columns' Bernoulli divergences. A shift counts in
-    1 / class_count codes, so that each increment raises only one column, by one code.
+    1 / class_count codes, so that each increment raises only one column, by one code. No code
+    exceeds `max_codes`, so a sum can stay below 1.
     """
     probabilities, class_count = _get_probability_table(), codes.shape[1]
     tolerance = np.diff(probabilities).max() // 2 + 1
-    columns = np.ascontiguousarray(codes.T)
+    columns, limits = (np.ascontiguousarray(np.transpose(a)) for a in (codes, max_codes))
     phases = np.arange(class_count, dtype=np.int32)[::-1, None]
 
     def shift_codes(shifts: Integers) -> Integers:
-        return np.asarray((columns + (shifts + phases) // class_count).clip(0, MAX_CODE))
+        return np.asarray((columns + (shifts + phases) // class_count).clip(0, limits))
 
     def compute_excesses(shifts: Integers) -> NDArray[np.int64]:
         return np.asarray(probabilities.take(shift_codes(shifts)).sum(axis=0) - PROBABILITY_ONE)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
-from typing import Any, NamedTuple, Self
+from typing import Any, Literal, NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -90,6 +90,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     """See `level_conflicts`. It changes no label, and only informs the operator."""
     vote_spread: int = 0
     """In codes, and only for a class. See `distributions.measure_vote_spread`."""
+    has_hard_votes: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    """Only for a class; see `hard_votes`. UNSET is not stored, so it changes no noise key."""
 
 
 class FindingVoters(NamedTuple):

@@ -11,7 +11,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import guards, support, windows
+from petrel.aggregation import guards, hard_votes, support, windows
 from petrel.aggregation.cell_windows import Radii
 from petrel.aggregation.clipped_sums import (
     ClippedSums,
@@ -83,13 +83,17 @@ class Tile:
         self, centers: Integers, radii: Radii, voters: Sequence[FindingVoters]
     ) -> ClippedResiduals:
         codes, widths = round_centers(centers), radii.lower + radii.upper
+        radii, errors = self._shift_windows(codes, radii)
         bounds = windows.get_bounds(codes, *radii)
         offsets = bounds[0] - codes
 
         def sum_rows(groups: Sequence[Voters]) -> Integers:
             """Return the fields of ClippedSums, with the residual sum as the first."""
             fields = self._sum_votes(self.tables, groups, *bounds)
-            fields[0] += offsets * ClippedSums(*fields).total_weights
+            total_weights = ClippedSums(*fields).total_weights
+            fields[0] += offsets * total_weights
+            if errors is not None:
+                fields[0] += errors * total_weights >> hard_votes.SHARE_BITS
             return fields
 
         fields = sum_with_limits(sum_rows, voters, widths)
@@ -122,6 +126,16 @@ class Tile:
         tiers += vote_counts >= self.inputs.settings.min_contributors
         tiers += vote_counts >= self.quorums
         return tiers
+
+    def _shift_windows(self, codes: Integers, radii: Radii) -> tuple[Radii, Integers | None]:
+        """Apply `hard_votes.shift_windows`, if a finding has hard votes."""
+        is_hard = np.array([bool(finding.has_hard_votes) for finding in self.statistics.findings])
+        if not is_hard.any():
+            return radii, None
+        voters, bounds = self.statistics.unweighted_voters, windows.get_bounds(codes, 0, 0)
+        vote_counts = ClippedSums(*self._sum_votes(self.tables, voters, *bounds)).vote_counts
+        safe_counts = self.inputs.safe_vote_counts[:, None]
+        return hard_votes.shift_windows(radii, codes, vote_counts, safe_counts, is_hard[:, None])
 
     def _count_surpluses(self, index: int, centers: Integers, is_retest: bool) -> Integers:
         """Return the support of `centers` [image] of finding `index`, minus the fault budget.

@@ -11,6 +11,7 @@ from math import ceil, sqrt
 from typing import Any, Self
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from petrel.aggregation import windows
@@ -24,8 +25,9 @@ from petrel.aggregation.calibration import (
 from petrel.aggregation.cell_windows import Radii
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.coverage import Coverage
+from petrel.aggregation.hard_votes import detect_hard_votes
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.levels import Floats, Mask, apply_tables
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import MAX_STEP
 from petrel.aggregation.site_tables import build_site_tables
@@ -105,6 +107,7 @@ class CalibratedSample:
     """The typical distance of a vote from its center, in codes."""
     scatter: float
     """The deviation of the votes without their rounding error."""
+    has_hard_votes: bool
     has_level_correction: bool = False
 
     @classmethod
@@ -138,6 +141,11 @@ class CalibratedSample:
             coverage.is_covered,
             coverage.supports_common_map(centers, counts),
         )
+        has_hard_votes = False
+        if inputs.settings.has_classes:
+            rows = sampled.voters.rows
+            raw_codes = apply_tables(calibration.raw_votes.tables[rows], votes[rows])
+            has_hard_votes = detect_hard_votes(raw_codes[:, is_covered], inputs.fault_budgets[0])
         lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
         rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
         scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
@@ -149,14 +157,16 @@ class CalibratedSample:
             window,
             centers,
             is_covered,
-            is_alignable,
+            is_alignable and not has_hard_votes,  # A share has no level or scale to correct.
             deviation,
             scatter,
+            has_hard_votes,
         )
 
     @cached_property
     def tile(self) -> Tile:
-        statistics = SiteStatistics(self.sites, [])
+        finding = FindingParameters(has_hard_votes=self.has_hard_votes or UNSET)
+        statistics = SiteStatistics(self.sites, [finding])
         return Tile.from_votes(self.inputs, statistics, self.votes[:, None], self.levels[:, None])
 
     def fit_window(self, parent_state: State, aligner: Aligner) -> Self:
@@ -215,6 +225,7 @@ class CalibratedSample:
             stride,
             support_width,
             self.has_level_correction,
+            has_hard_votes=self.has_hard_votes or UNSET,
         )
 
     def _guard_centers(self) -> Integers:

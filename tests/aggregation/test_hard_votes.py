@@ -1,0 +1,123 @@
+"""Classes whose sites send one-hot or smoothed labels instead of probabilities."""
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.special import softmax
+
+from petrel.aggregation import Aggregator, choose_network_settings
+from petrel.aggregation.distributions import project_state
+from petrel.aggregation.hard_votes import MAX_LOW_CODE, detect_hard_votes
+from petrel.aggregation.state import estimate_state, get_cell_codes, get_teacher_codes
+from petrel.aggregation.statistics import FindingParameters
+from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from tests.aggregation.synthetic_votes import encode_logits
+from tests.aggregation.test_distributions import (
+    SETTINGS,
+    combine_classes,
+    count_wrong_labels,
+    create_random_state,
+    sum_rows,
+)
+from tests.aggregation.test_release import (
+    PROPERTY,
+    SEEDS,
+    check_distance_from_honest_votes,
+    check_rounds_against_reference,
+    check_sensitivity,
+)
+
+SITE_COUNT, FAULTY_COUNT, IMAGE_COUNT = 60, 9, 1000
+
+
+@pytest.mark.parametrize("attack", [None, "distant_grade", "nearby_grade"])
+@pytest.mark.parametrize("smoothing", [0, 0.1])
+@pytest.mark.parametrize(("class_count", "deviation", "min_share"), [(5, 0.7, 0.97), (10, 1, 0.7)])
+def test_most_rows_are_published_near_the_honest_votes(
+    class_count, deviation, min_share, smoothing, attack
+):
+    generator = np.random.default_rng(0)
+    severities = generator.uniform(0, class_count - 1, IMAGE_COUNT)
+    estimates = generator.normal(severities, deviation, (SITE_COUNT, IMAGE_COUNT))
+    if attack == "distant_grade":
+        estimates[:FAULTY_COUNT] = (np.rint(severities) + class_count // 2) % class_count
+    elif attack == "nearby_grade":
+        estimates[:FAULTY_COUNT] = severities + 2
+    is_chosen = np.eye(class_count)[np.rint(estimates).clip(0, class_count - 1).astype(int)]
+    votes = (1 - smoothing) * is_chosen + smoothing / class_count
+    honest_shares = is_chosen[FAULTY_COUNT:].mean(axis=0)
+
+    for labels in combine_classes(votes):
+        is_published = np.isfinite(labels).all(axis=1)
+        shares, rows = honest_shares[is_published], labels[is_published].astype(float)
+        assert is_published.mean() > min_share
+        assert np.abs(rows.sum(axis=1) - 1).max() < 0.01
+        assert count_wrong_labels(labels, votes[FAULTY_COUNT:]) <= 0.001 * rows.size
+        assert rows[shares == 0].max() < 0.15
+        top_shares = np.take_along_axis(shares, rows.argmax(axis=1)[:, None], axis=1)[:, 0]
+        assert (top_shares > shares.max(axis=1) - 0.15).mean() > 0.97
+
+
+@pytest.mark.parametrize("share", [0.4, 0.5, 0.6])
+def test_labels_of_two_classes_are_their_vote_shares_in_every_version(share):
+    generator = np.random.default_rng(0)
+    classes = generator.integers(3, size=IMAGE_COUNT)
+    ranks = generator.random((SITE_COUNT, IMAGE_COUNT)).argsort(axis=0)
+    is_split = np.arange(IMAGE_COUNT) % 2 == 0
+    votes = np.eye(3)[(classes + is_split * (ranks >= share * SITE_COUNT)) % 3]
+    network_settings = choose_network_settings(SITE_COUNT) | {"label_type": "categorical"}
+    aggregator = Aggregator(*votes.shape, settings=network_settings, secret=bytes(32))
+
+    for _ in range(10):
+        labels = aggregator.combine_round(dict(enumerate(votes))).astype(float)
+        errors = np.abs(labels - votes.mean(axis=0)).max(axis=1)
+        assert np.isfinite(errors).mean() > 0.98
+        assert np.nanmedian(errors[is_split]) < 0.1 and np.nanmax(errors[~is_split]) < 0.05
+
+
+@pytest.mark.parametrize(("margin", "scatter"), [(0, 1), (0, 3), (6, 0.5), (6, 3), (30, 1)])
+def test_faulty_sites_cannot_make_probabilities_count_as_hard_votes(margin, scatter):
+    generator = np.random.default_rng(0)
+    truth = generator.normal(margin * np.eye(3)[np.arange(IMAGE_COUNT) % 3], 2)
+    votes = softmax(generator.normal(truth, scatter, (SITE_COUNT, *truth.shape)), axis=2)[..., 0]
+    codes = encode_logits(np.log(votes / (1 - votes + 1e-12)))
+    codes[:FAULTY_COUNT] = MAX_CODE * (truth.argmax(axis=1) != 0)
+
+    assert not detect_hard_votes(codes, FAULTY_COUNT)
+
+
+def test_projection_raises_no_low_class_and_is_idempotent():
+    findings = [FindingParameters(has_hard_votes=True)] * 4
+    state = project_state(create_random_state(), SETTINGS, findings)
+    codes, own_codes = get_teacher_codes(state, True), get_cell_codes(state)
+    is_published = codes != NAN_CODE
+
+    assert is_published.mean() > 0.1
+    assert np.abs(sum_rows(codes[is_published[:, 0]]) - 1).max() < 0.01
+    assert (codes <= own_codes)[is_published & (own_codes <= MAX_LOW_CODE)].all()
+    for each in (state, estimate_state(get_teacher_codes(state), codes)):
+        assert np.array_equal(project_state(each, SETTINGS, findings), each)
+
+
+def test_finding_without_hard_votes_has_no_field_that_could_change_a_noise_key():
+    assert "has_hard_votes" not in msgspec.to_builtins(FindingParameters())
+
+
+@settings(PROPERTY, max_examples=10)
+@given(SEEDS, st.sampled_from([1e-6, 2, 16]), st.integers(3, 60), st.integers(8, 96))
+def test_every_round_equals_the_reference(seed, sigma, width, step):
+    check_rounds_against_reference(seed, sigma, width, step, has_hard_votes=True)
+
+
+@PROPERTY
+@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96, 213]), st.booleans())
+def test_shifted_windows_keep_the_guarantee(seed, width, step, is_miscalibrated):
+    check_distance_from_honest_votes(seed, width, step, is_miscalibrated, has_hard_votes=True)
+
+
+@PROPERTY
+@given(SEEDS, st.integers(2, 192))
+def test_shifted_windows_keep_the_sensitivity(seed, width):
+    check_sensitivity(seed, width, has_hard_votes=True)
