@@ -42,7 +42,7 @@ def is_slice_on_disk(node, upload, shard):
 def count_local_slices(node, shard):
     """A slice that the node's disk has, as a full copy or a data fragment, needs no cached copy."""
     snapshot, cached = node.core.store.snapshot, node.core.slice_cache.get_offsets(1, shard)
-    round_, planner = snapshot.get(records.ROUNDS, 1), node.uploads.preparer._planner
+    round_, planner = snapshot.get(records.ROUNDS, 1), node.uploads.preparers[0]._planner
     return sum(
         upload.attempt_id in cached
         or is_slice_on_disk(node, planner.describe_upload(round_, upload), shard)
@@ -85,7 +85,7 @@ def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
     async def cache_slices(reader, keys, *takeover_arguments):
         if takeover_arguments:  # Only the preparer's calls count.
             return await original(reader, keys, *takeover_arguments)
-        other_nodes = set(reader._reader._peers.statuses) - {reader.node_index}
+        other_nodes = set(reader._peers.statuses) - {reader.node_index}
         has_fit = await original(reader, keys)
         for upload, index, _ in keys:
             is_shard = index != upload.layout.geometry.sample_slice_index

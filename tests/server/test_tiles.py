@@ -3,26 +3,28 @@
 import asyncio
 import pickle
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
+from petrel.rpc.methods import NodeStatus
 from petrel.server.fragments import tiles
 from petrel.server.fragments.reader import FragmentReader, SliceRead
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_jobs import MissingRows, SliceKey
+from petrel.server.fragments.slice_jobs import MissingRows, SliceKey, fetch_slices
 from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.methods.storage import DECODE_FRAGMENTS, READ_FRAGMENTS
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
-from petrel.storage.fragment_store import AttemptKey, FragmentStore
+from petrel.storage.fragment_store import STANDBY_COPY_OFFSET, AttemptKey, FragmentStore
 from petrel.storage.layout import get_layout
 from tests.server.in_process_launcher import InProcessLauncher
 from tests.server.isolated_node import create_isolated_peers
@@ -70,9 +72,8 @@ async def pool():
 
 
 def create_reader(peers, directory, cache, pool):
-    return TileReader(
-        FragmentReader(peers), FragmentStore(directory), cache, pool, lambda: [*peers.statuses]
-    )
+    run_fetch = partial(fetch_slices, FragmentReader(peers))
+    return TileReader(peers, run_fetch, FragmentStore(directory), cache, pool)
 
 
 def create_set(uploads):
@@ -153,7 +154,10 @@ def test_pickled_upload_has_the_same_layout_and_key():
 
 
 class CodedStripe:
-    """The first stripe of an upload on 9 nodes, whose k is 4. It records every request."""
+    """The first stripe of an upload on 9 nodes, whose k is 4. It records every request.
+
+    Requests for a standby's copy are in `copy_requests`, and succeed for `copied_shards`.
+    """
 
     def __init__(self, live_nodes):
         placement = Placement(create_first_membership(9))
@@ -163,11 +167,20 @@ class CodedStripe:
         padded = b"".join(each.ljust(layout.padded_slice_size, b"\0") for each in ciphertexts)
         self.fragments = dict(zip(stripe.nodes, stripe.code.encode(padded), strict=True))
         self.live_nodes, self.requests, self.can_decode = live_nodes, [], True
+        self.copy_requests, self.copied_shards, self.slow_nodes = [], [], []
+        self.read_nodes = []
 
     def create_peers(self, own_index):
         async def exchange(node_index, method, request):
+            if method == READ_FRAGMENTS and request[0][1].offset >= STANDBY_COPY_OFFSET:
+                self.copy_requests.append(node_index)
+                locate_copy = self.upload.layout.locate_standby_copy
+                copies = {locate_copy(i): self.fragments[i] for i in self.copied_shards}
+                results = [copies.get((node_index, extent), b"") for _, extent in request]
+                return list(map(bool, results)), memoryview(b"".join(results))
             self.requests.append((own_index, method))
             if method == READ_FRAGMENTS:
+                self.read_nodes.append(node_index)
                 return [True] * len(request), memoryview(self.fragments[node_index] * len(request))
             if not self.can_decode:
                 raise UnavailableError("the node is overloaded")
@@ -179,9 +192,13 @@ class CodedStripe:
         return SimpleNamespace(
             node_index=own_index,
             exchange=exchange,
-            is_suspended=lambda node_index: False,
+            is_suspended=self.slow_nodes.__contains__,
             list_reachable_nodes=lambda: set(self.live_nodes),
-            statuses=self.live_nodes,
+            list_fit_nodes=lambda: [i for i in self.live_nodes if i not in self.slow_nodes],
+            statuses={
+                index: NodeStatus(index, True, True, 1, has_slow_cpu=index in self.slow_nodes)
+                for index in self.live_nodes
+            },
         )
 
     async def check_shards(self, directory, pool, shard_indices):
@@ -207,6 +224,30 @@ async def test_another_node_decodes_a_single_missing_slice_once(tmp_path, pool, 
     assert stripe.requests == [(0, DECODE_FRAGMENTS)] + [(2, READ_FRAGMENTS)] * 4
 
 
+@pytest.mark.parametrize("shard_index", [0, 1], ids=["lost-on-own-disk", "slow-owner"])
+async def test_standby_copy_replaces_decoding(tmp_path, pool, shard_index):
+    stripe = CodedStripe(range(9))
+    stripe.copied_shards.append(shard_index)
+    stripe.slow_nodes += {shard_index} - {0}
+    await stripe.check_shards(tmp_path, pool, [shard_index])
+    assert stripe.copy_requests == [stripe.upload.layout.placement.get_standby(shard_index)]
+    assert stripe.requests == []
+
+
+@pytest.mark.parametrize("has_storage_fault", [False, True])
+async def test_slow_owner_sends_its_slice_before_the_close_unless_its_disk_fails(
+    tmp_path, pool, has_storage_fault
+):
+    stripe = CodedStripe(range(9))
+    stripe.slow_nodes.append(1)
+    peers = stripe.create_peers(0)
+    peers.statuses[1] = structs.replace(peers.statuses[1], has_storage_fault=has_storage_fault)
+    reader = create_reader(peers, tmp_path, SliceCache(2**20), pool)
+    assert await reader.cache_slices([SliceKey(stripe.upload, 1)])
+    assert (1 in stripe.read_nodes) != has_storage_fault
+    assert len(stripe.read_nodes) == (4 if has_storage_fault else 1)
+
+
 async def test_node_decodes_by_itself_if_no_other_does(tmp_path, pool):
     stripe = CodedStripe([0, *range(2, 9)])
     stripe.can_decode = False
@@ -219,7 +260,7 @@ async def test_parts_of_a_tile_decode_a_missing_slice_once(tmp_path, pool, monke
     reader = create_reader(stripe.create_peers(0), tmp_path, cache, pool)
     assert await cache_slices(reader, tmp_path, [1])
     monkeypatch.setattr(tiles, "MAX_PART_BYTES", SLICE_SIZE)
-    fetch_slices, job_results = reader._fetch_slices, []
+    fetch_remote_slices, job_results = reader._fetch_slices, []
     run_job, have_parts_run = pool.run_job, asyncio.Event()
 
     async def record_job(function, *arguments):
@@ -230,7 +271,7 @@ async def test_parts_of_a_tile_decode_a_missing_slice_once(tmp_path, pool, monke
 
     async def fetch_after_both_parts(*arguments):
         await have_parts_run.wait()
-        await fetch_slices(*arguments)
+        await fetch_remote_slices(*arguments)
 
     monkeypatch.setattr(pool, "run_job", record_job)
     monkeypatch.setattr(reader, "_fetch_slices", fetch_after_both_parts)
@@ -246,6 +287,8 @@ async def test_node_with_a_pending_batch_gets_no_other_while_others_are_idle():
     exchange = peers.exchange
 
     async def stall_first_call(node_index, method, request):
+        if method != DECODE_FRAGMENTS:
+            return await exchange(node_index, method, request)
         delegates.append(node_index)
         if not is_stalled.is_set():
             is_stalled.set()
@@ -265,5 +308,6 @@ async def test_node_with_a_pending_batch_gets_no_other_while_others_are_idle():
         await read_slice()
     stalled.cancel()
     await asyncio.wait([stalled])
+    assert stripe.requests.count((0, READ_FRAGMENTS)) == 0
     assert delegates[0] == 2
     assert set(delegates[1:]) == set(range(3, 9))

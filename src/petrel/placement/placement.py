@@ -78,6 +78,12 @@ class Placement:
     def list_shards(self, owner: int, shard_count: int) -> list[int]:
         return [index for index in range(shard_count) if self.get_owner(index) == owner]
 
+    def list_assigned_shards(
+        self, node_index: int, live_nodes: Collection[int], shard_count: int
+    ) -> list[int]:
+        shards = range(shard_count if node_index in live_nodes else 0)
+        return [index for index in shards if self.get_assignee(index, live_nodes) == node_index]
+
     def choose_data_fragment_count(self, redundancy: Redundancy, holder_count: int) -> int:
         """Return k. Coded stripes span all holders and keep one spare fragment."""
         if redundancy == "replicated":

@@ -41,6 +41,8 @@ RECORD_HEADER = struct.Struct("<QQ")
 RECORD_HEADER_SIZE = RECORD_HEADER.size
 RUN_ALIGNMENT = 4096
 """No disk block has two runs, so an append rewrites no synced one, and a deletion frees all."""
+STANDBY_COPY_OFFSET = 2**48
+"""Records from this offset are optional copies, which count towards no promise."""
 
 
 class AttemptKey(NamedTuple):

@@ -12,7 +12,7 @@ from functools import cached_property, lru_cache
 from petrel.placement.geometry import Geometry
 from petrel.placement.placement import Placement
 from petrel.storage.encryption import TAG_SIZE
-from petrel.storage.fragment_store import RECORD_HEADER_SIZE, Extent
+from petrel.storage.fragment_store import RECORD_HEADER_SIZE, STANDBY_COPY_OFFSET, Extent
 from petrel.storage.stripe_code import StripeCode, get_stripe_code
 
 SLICE_ALIGNMENT = 64
@@ -86,6 +86,25 @@ class Layout:
             return self.stripes[-1], 0
         stripe_index, position = divmod(slice_index, self.data_fragment_count)
         return self.stripes[stripe_index], position
+
+    def locate_standby_copy(self, slice_index: int) -> tuple[int, Extent] | None:
+        """Return the node and extent that get a slice's fragment once its holder is dropped.
+
+        The copy only saves decoding, so its node is not part of the stored format.
+        """
+        stripe, position = self.locate_slice(slice_index)
+        if stripe.code.data_fragment_count == 1:
+            return None
+        if (standby := self.placement.get_standby(slice_index)) == stripe.nodes[position]:
+            return None
+        offset = STANDBY_COPY_OFFSET + slice_index * (RECORD_HEADER_SIZE + stripe.extent.size)
+        return standby, Extent(offset, stripe.extent.size)
+
+    def list_slice_indices(self, stripe: Stripe) -> range:
+        """Return the shards' slices that `stripe` has, by position. The sample's has none."""
+        first = stripe.extent.offset // (RECORD_HEADER_SIZE + self.stripes[0].extent.size)
+        count = self.data_fragment_count
+        return range(self.geometry.shard_count)[first * count :][:count]
 
     def has_slice(self, node_index: int, slice_index: int) -> bool:
         """Return whether the node stores the slice itself, so that it need not decode it."""

@@ -13,6 +13,7 @@ from petrel.rpc.channel import Channel as PeerChannel
 from petrel.rpc.tasks import FanOut, spawn_task
 from petrel.server.byte_workers.worker import ByteWorker, NodeServices, NodeView, WorkerConfig
 from petrel.server.fragments.files import FragmentFiles
+from petrel.server.fragments.slice_jobs import SliceFetch
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.listener.acceptor import AcceptedSocket
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
@@ -42,6 +43,7 @@ class ByteWorkerPool:
         """Those that have received a view, and may be closed by now."""
         self._public_sockets = _Balancer(self.workers)
         self._peer_sockets = _Balancer(self.workers)
+        self._slice_fetches = _Balancer(self.workers)
 
     async def run(self, create_services: Callable[[Frontend, AttemptWriter], NodeServices]) -> None:
         """Keep the workers alive until cancelled. Each one calls its own `create_services(...)`."""
@@ -92,6 +94,20 @@ class ByteWorkerPool:
             self._peer_sockets.assign_job(),
             lambda channel: channel.call(ByteWorker.serve_fragment_socket, descriptor, keys),
         )
+
+    async def fetch_slices(self, fetch: SliceFetch) -> None:
+        """Raises ApiError. A fetch whose worker ends is repeated once."""
+
+        def run_fetch() -> Awaitable[None]:
+            return self._slice_fetches.run_jobs(
+                self._slice_fetches.assign_job(),
+                lambda channel: channel.call(ByteWorker.fetch_slices, fetch),
+            )
+
+        try:
+            await run_fetch()
+        except WorkerLostError:
+            await run_fetch()
 
     async def has_fragment_connection(
         self, node_index: int, condition: Callable[[TcpInfo], bool]

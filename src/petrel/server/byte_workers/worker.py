@@ -15,6 +15,7 @@ from petrel.server.allocator import collect_cycles, trim_heap
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.files import FragmentFiles, LossRecorder
 from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.slice_jobs import SliceFetch, fetch_slices
 from petrel.server.http.frontend.messages import NodeRequests, ResumeRoutes
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.http.frontend.upload_bodies import UploadReceiver
@@ -56,6 +57,7 @@ class NodeView:
     own_site_count: int = 0
     """The worker's part of the enrolled sites."""
     free_response_bytes: int = 0
+    unfit_peers: frozenset[int] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -87,7 +89,8 @@ class ByteWorker:
         peers.handlers.register_exchange(WRITE_FRAGMENTS, self.files.handle_write)
         peers.handlers.register_exchange(VERIFY_FRAGMENTS, self.files.handle_verify)
         peers.handlers.register_exchange(READ_FRAGMENTS, self.files.handle_read)
-        peers.handlers.register_exchange(DECODE_FRAGMENTS, FragmentReader(peers).handle_decode)
+        self._reader = FragmentReader(peers, lambda: self._view.unfit_peers)
+        peers.handlers.register_exchange(DECODE_FRAGMENTS, self._reader.handle_decode)
         resources = PipelineResources(
             peers, config.budget, config.temporary_directory, suspend_holder
         )
@@ -114,6 +117,9 @@ class ByteWorker:
         """Take over a peer's connection, whose handshake the node has completed."""
         peer_socket = socket.socket(fileno=descriptor.detach())
         await start_connection(peer_socket, channel, self._peers.handlers.dispatch_request)
+
+    async def fetch_slices(self, fetch: SliceFetch) -> None:
+        await fetch_slices(self._reader, fetch)
 
     async def read_fragment_tcp_info(self, node_index: int) -> TcpInfo:
         return self._peers.read_fragment_tcp_info(node_index)

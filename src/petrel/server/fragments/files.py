@@ -10,7 +10,7 @@ from petrel.server.concurrency import run_on_disk, run_with_fsync
 from petrel.server.group_queue import GroupLimits, GroupQueue
 from petrel.server.methods.storage import FragmentList, RunList, WriteReply
 from petrel.storage.fragment_log import FragmentLog, RunWrite
-from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from petrel.storage.fragment_store import STANDBY_COPY_OFFSET, AttemptKey, Extent, FragmentStore
 
 COMMIT_LIMITS = GroupLimits(
     interval_seconds=0.05, sufficient_bytes=2**22, max_group_bytes=2**25, max_running_bytes=1
@@ -65,7 +65,8 @@ class FragmentFiles:
         self, fragments: FragmentList, _: memoryview
     ) -> tuple[list[bool], Payload]:
         results = await run_on_disk(lambda: list(self._store.read_fragments(fragments)))
-        if names := {name for (name, _), r in zip(fragments, results, strict=True) if r is None}:
+        missing = (key for key, result in zip(fragments, results, strict=True) if result is None)
+        if names := {name for name, extent in missing if extent.offset < STANDBY_COPY_OFFSET}:
             await self._losses.record_missing_fragments(names)
         return [r is not None for r in results], [r for r in results if r is not None]
 

@@ -1,4 +1,4 @@
-"""Reading fragments from other nodes: from their holder, or else by decoding k others.
+"""Reading fragments from other nodes: from their holder or a standby, or by decoding k others.
 
 Decoding reads k times the bytes that it returns. So a node *delegates* it to the byte workers of
 the other nodes in rotation, which spreads that traffic and its CPU time over the cluster.
@@ -6,6 +6,7 @@ the other nodes in rotation, which spreads that traffic and its CPU time over th
 
 import asyncio
 from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from itertools import count, filterfalse
 
@@ -42,6 +43,10 @@ class FragmentRead:
     failed_nodes: set[int] = field(default_factory=set)
     avoided_node: int | None = None
     """Asked only if the others do not suffice, like a suspended node."""
+    preferred_nodes: Collection[int] = ()
+    """If one is the holder, it is asked instead of k others even while it is suspended."""
+    standby_copy: tuple[int, Extent] | None = None
+    """The result of `Layout.locate_standby_copy`, until that node has been asked."""
 
     @property
     def holder(self) -> int:
@@ -81,8 +86,12 @@ class SliceRead:
 
 
 class FragmentReader:
-    def __init__(self, peers: PeerClient) -> None:
+    def __init__(
+        self, peers: PeerClient, list_unfit_peers: Callable[[], Collection[int]] = tuple
+    ) -> None:
+        """A byte worker needs `list_unfit_peers`, because its `peers` have no statuses."""
         self._peers = peers
+        self._list_unfit_peers = list_unfit_peers
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
         self._decode_slots = asyncio.Semaphore(CONCURRENT_DECODE_COUNT)
         self._delegation_indices = count(peers.node_index)
@@ -110,8 +119,12 @@ class FragmentReader:
             pending = [(read, self._select_sources(read)) for read in reads if not read.is_complete]
             decoded_counts = Counter(read.stripe_key for read, nodes in pending if len(nodes) > 1)
             reads_by_node = defaultdict[int, dict[object, FragmentRead]](dict)
+            copies_by_node = defaultdict[int, list[tuple[FragmentRead, Extent]]](list)
             delegated = []
             for read, nodes in pending:
+                if copy := self._take_standby_copy(read, nodes):
+                    copies_by_node[copy[0]].append((read, copy[1]))
+                    continue
                 saves_bytes = len(nodes) > 1 and len(nodes) > 2 * decoded_counts[read.stripe_key]
                 if remaining_delegation_count and saves_bytes:
                     delegated.append(read)
@@ -122,6 +135,7 @@ class FragmentReader:
                 self._fetch_fragments(node_index, list(node_reads.values()), is_urgent)
                 for node_index, node_reads in reads_by_node.items()
             ]
+            calls += (self._fetch_copies(*item, is_urgent) for item in copies_by_node.items())
             if delegated:
                 remaining_delegation_count -= 1
                 calls.append(self._delegate_reads(delegated, is_urgent))
@@ -145,7 +159,9 @@ class FragmentReader:
             fragments = await run_on_cpu(lambda: [read.get_fragment() for read in complete])
         return [read.is_complete for read in reads], fragments
 
-    async def read_remote_slices(self, reads: list[SliceRead], is_urgent: bool = True) -> None:
+    async def read_remote_slices(
+        self, reads: list[SliceRead], is_urgent: bool = True, preferred_nodes: Collection[int] = ()
+    ) -> None:
         """Raises UnavailableError."""
 
         def decrypt_slices() -> None:
@@ -157,6 +173,8 @@ class FragmentReader:
                 read.upload.name,
                 *read.upload.layout.locate_slice(read.slice_index),
                 avoided_node=read.avoided_node,
+                preferred_nodes=preferred_nodes,
+                standby_copy=read.upload.layout.locate_standby_copy(read.slice_index),
             )
             for read in reads
         ]
@@ -172,7 +190,7 @@ class FragmentReader:
         peers = self._peers
 
         def is_avoided(node: int) -> bool:
-            return node == read.avoided_node or peers.is_suspended(node)
+            return node == read.avoided_node or self._is_suspended(node)
 
         candidates = [
             node
@@ -183,7 +201,8 @@ class FragmentReader:
         ]
         missing_count = read.stripe.code.data_fragment_count - len(read.fragments)
         has_alternative = len(candidates) >= missing_count + 1
-        if read.holder in candidates and not (is_avoided(read.holder) and has_alternative):
+        is_holder_avoided = is_avoided(read.holder) and read.holder not in read.preferred_nodes
+        if read.holder in candidates and not (is_holder_avoided and has_alternative):
             return [read.holder]
         if len(candidates) < missing_count:
             return []
@@ -192,6 +211,29 @@ class FragmentReader:
             key=lambda node: (is_avoided(node), node != peers.node_index, hash((read.name, node)))
         )
         return candidates[:missing_count]
+
+    def _take_standby_copy(
+        self, read: FragmentRead, source_nodes: list[int]
+    ) -> tuple[int, Extent] | None:
+        """Return the copy once, if `source_nodes` are not just a holder that is not suspended."""
+        if source_nodes == [read.holder] and not self._is_suspended(read.holder):
+            return None
+        copy, read.standby_copy = read.standby_copy, None
+        is_reachable = copy and copy[0] in self._peers.list_reachable_nodes()
+        return copy if copy and is_reachable and not self._is_suspended(copy[0]) else None
+
+    def _is_suspended(self, node_index: int) -> bool:
+        return self._peers.is_suspended(node_index) or node_index in self._list_unfit_peers()
+
+    async def _fetch_copies(
+        self, node_index: int, copies: list[tuple[FragmentRead, Extent]], is_urgent: bool
+    ) -> None:
+        request = [(read.name, extent) for read, extent in copies]
+        timeout_seconds = SLOW_READ_SECONDS if is_urgent else None
+        results = await self._request_fragments(
+            node_index, READ_FRAGMENTS, request, [read for read, _ in copies], timeout_seconds
+        )
+        _store_holder_fragments(results)
 
     async def _fetch_fragments(
         self, node_index: int, reads: list[FragmentRead], is_urgent: bool
@@ -211,7 +253,7 @@ class FragmentReader:
         """Ask the node with the fewest pending batches, so that a slow one gets few."""
         peers = self._peers
         excluded = {peers.node_index, *(read.avoided_node for read in reads)}
-        nodes = sorted(filterfalse(peers.is_suspended, peers.list_reachable_nodes() - excluded))
+        nodes = sorted(filterfalse(self._is_suspended, peers.list_reachable_nodes() - excluded))
         if not nodes:
             return
         entries = [
@@ -235,9 +277,7 @@ class FragmentReader:
             )
         finally:
             self._delegation_counts[node_index] -= 1
-        for read, fragment in results:
-            if fragment is not None:
-                read.fragments[read.holder] = fragment
+        _store_holder_fragments(results)
 
     async def _request_fragments(
         self,
@@ -263,3 +303,9 @@ class FragmentReader:
             results.append((read, payload[:size] if is_found else None))
             payload = payload[size:]
         return results
+
+
+def _store_holder_fragments(results: list[tuple[FragmentRead, memoryview | None]]) -> None:
+    for read, fragment in results:
+        if fragment is not None:
+            read.fragments[read.holder] = fragment

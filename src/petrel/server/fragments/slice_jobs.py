@@ -1,10 +1,13 @@
-"""What a compute worker does with stored votes: decrypting them into the cache or into a tile."""
+"""What a worker does with stored votes: decrypting them into the cache or into a tile."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple, TypeVar
 
-from petrel.server.fragments.reader import SliceRead
+import numpy as np
+
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.fragments.reader import FragmentReader, SliceRead
 from petrel.server.processes.job_buffer import get_job_buffer
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
 from petrel.server.round_plans import StoredUpload
@@ -79,6 +82,35 @@ class TileSource:
 
 class MissingRows(list[int]):
     """The rows whose fragments the disk has lost."""
+
+
+@dataclass(frozen=True)
+class SliceFetch:
+    """A byte worker's job: writing `slices` from the peers to their offsets in `memory`."""
+
+    memory: SharedMemory
+    slices: dict[int, SliceKey]
+    is_urgent: bool
+    """An urgent read avoids the shard's owner, which would otherwise have combined it."""
+    preferred_nodes: list[int]
+    """Those of `FragmentRead`."""
+
+
+async def fetch_slices(reader: FragmentReader, fetch: SliceFetch) -> None:
+    """Raises ApiError."""
+
+    def create_read(key: SliceKey) -> SliceRead:
+        owner = key.upload.layout.placement.get_owner(key.slice_index)
+        plaintext = np.empty(key.stored_size, np.uint8).data
+        return SliceRead(*key[:2], plaintext, owner if fetch.is_urgent else None)
+
+    def write_slices() -> None:
+        for (offset, key), read in zip(fetch.slices.items(), reads, strict=True):
+            fetch.memory.write_bytes(offset, key.select_findings(read.plaintext))
+
+    reads = list(map(create_read, fetch.slices.values()))
+    await reader.read_remote_slices(reads, fetch.is_urgent, fetch.preferred_nodes)
+    await run_on_cpu(write_slices)
 
 
 def cache_slices(

@@ -2,30 +2,26 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import count, groupby
 from math import ceil
 from typing import TypeVar
 
-import numpy as np
+from msgspec.structs import replace as replace_fields
 
 from petrel.placement.geometry import Geometry
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError
 from petrel.protocol.votes import Rows
-from petrel.server.concurrency import gather_results, run_on_cpu
+from petrel.rpc.peers import Peers
+from petrel.server.concurrency import gather_results
 from petrel.server.fragments import slice_jobs
-from petrel.server.fragments.reader import (
-    CONCURRENT_BATCH_COUNT,
-    READ_BATCH_BYTES,
-    FragmentReader,
-    SliceRead,
-)
+from petrel.server.fragments.reader import CONCURRENT_BATCH_COUNT, READ_BATCH_BYTES
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.slice_jobs import MissingRows, SliceKey, TileSource
+from petrel.server.fragments.slice_jobs import MissingRows, SliceFetch, SliceKey, TileSource
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
 from petrel.server.round_plans import StoredUpload
@@ -47,6 +43,7 @@ class UploadSet:
         self.placement = placement
         self.uploads = uploads
         self.round_number = uploads[0].name.round_number
+        self.shard_count = uploads[0].layout.geometry.shard_count
         self.shared = SharedValue(slice_jobs.UploadList(uploads))
         self.row_counts = Counter[str]()
         """For the log: how many rows the tiles have taken from each source."""
@@ -61,22 +58,23 @@ class TileReader:
 
     def __init__(
         self,
-        reader: FragmentReader,
+        peers: Peers,
+        run_fetch: Callable[[SliceFetch], Awaitable[None]],
         store: FragmentStore,
         cache: SliceCache,
         pool: ComputePool,
-        list_live_nodes: Callable[[], list[int]],
     ) -> None:
-        self.node_index = reader.node_index
-        self._reader = reader
-        self._list_live_nodes = list_live_nodes
+        """`run_fetch` runs a fetch in a byte worker."""
+        self.node_index = peers.node_index
+        self._peers = peers
+        self._run_fetch = run_fetch
         self._store = store
         self._cache = cache
         self.pool = pool
         # The pool's queue stays empty, so the job that finishes a shard waits for no other tile.
         self._job_slots = asyncio.Semaphore(pool.worker_count)
         self._fetch_locks = defaultdict[int | None, asyncio.Lock](asyncio.Lock)
-        """By shard index, or None for those of all absent owners. No slice is fetched twice."""
+        """By shard index, or None for this node's assigned shards. No slice is fetched twice."""
         self._batch_slots = asyncio.Semaphore(min(2 * pool.worker_count, CONCURRENT_BATCH_COUNT))
         self._sample_lock = asyncio.Lock()
 
@@ -88,6 +86,10 @@ class TileReader:
             for layout, rows in uploads.rows_by_layout.items()
             if not layout.has_slice(self.node_index, slice_index)
         )
+
+    def count_uncached_rows(self, uploads: UploadSet, slice_index: int) -> int:
+        cached = self._cache.get_offsets(uploads.round_number, slice_index)
+        return sum(len(rows.keys() - cached.keys()) for rows in uploads.rows_by_layout.values())
 
     def list_uncached_slices(
         self, uploads: list[StoredUpload], slice_indices: list[int], is_remote_only: bool
@@ -114,19 +116,34 @@ class TileReader:
                 upload, slice_index, _ = pending.pop(offset)
                 cached.offsets[slice_index][upload.name.attempt_id] = offset
 
+        async def read_from_disk(batch: dict[int, SliceKey]) -> None:
+            job = slice_jobs.cache_slices
+            missing = await self.pool.run_job(job, self._store, cached.memory, batch)
+            confirm_slices(list(batch.keys() - missing))
+
+        local = [
+            (offset, key)
+            for offset, key in pending.items()
+            if key.upload.layout.has_slice(self.node_index, key.slice_index)
+        ]
         try:
-            if local := {
-                offset: key
-                for offset, key in pending.items()
-                if key.upload.layout.has_slice(self.node_index, key.slice_index)
-            }:
-                job = slice_jobs.cache_slices
-                missing = await self.pool.run_job(job, self._store, cached.memory, local)
-                confirm_slices(list(local.keys() - missing))
+            starts = range(0, len(local), BATCH_SLICE_COUNT)
+            await gather_results(
+                read_from_disk(dict(local[start : start + BATCH_SLICE_COUNT])) for start in starts
+            )
             await self._fetch_slices(cached.memory, dict(pending), confirm_slices, is_urgent)
         finally:
             cached.size -= sum(key.size for key in pending.values())
         return len(offsets) == len(keys)
+
+    async def cache_assigned_slices(
+        self, uploads: list[StoredUpload], shard_indices: list[int]
+    ) -> bool:
+        """Like `cache_slices`, while sites wait. It repeats no fetch of `run_on_tile`."""
+        is_remote = self.list_uncached_slices(uploads, shard_indices, is_remote_only=True)
+        async with self._fetch_locks[None] if is_remote else nullcontext():
+            keys = self.list_uncached_slices(uploads, shard_indices, is_remote_only=False)
+            return not keys or await self.cache_slices(keys, True)
 
     async def cache_samples(self, uploads: list[StoredUpload], placement: Placement) -> bool:
         """Cache the rows of this node's own and standby findings, and return whether all fit."""
@@ -175,10 +192,7 @@ class TileReader:
         *,
         is_urgent: bool = True,
     ) -> list[Result]:
-        """Return `function(part, findings, *args)` for consecutive ranges of the tile's findings.
-
-        An urgent read avoids the shard's owner, which would otherwise have combined it.
-        """
+        """Return `function(part, findings, *args)` for consecutive ranges of the findings."""
         await self._cache_remote_rows(uploads, shard_index, is_urgent)
         geometry, row_count = uploads.uploads[0].layout.geometry, len(uploads.uploads)
         findings = range(geometry.finding_count)
@@ -197,19 +211,14 @@ class TileReader:
     ) -> None:
         """Cache the rows that the disk should not have, because the scan reads them again.
 
-        The shards that this node takes over share stripes, so they are fetched together.
+        The shards that this node is assigned share stripes and round trips, so they are fetched
+        together.
         """
         if not self.count_remote_rows(uploads, shard_index):
             return
-        layout, live_nodes = uploads.uploads[0].layout, self._list_live_nodes()
-        placement, indices = uploads.placement, [shard_index]
-
-        def is_taken_over(index: int) -> bool:
-            is_absent = placement.get_owner(index) not in live_nodes
-            return is_absent and placement.get_assignee(index, live_nodes) == self.node_index
-
-        if is_group := bool(live_nodes) and is_taken_over(shard_index):
-            indices = list(filter(is_taken_over, range(layout.geometry.shard_count)))
+        nodes, shard_count = self._peers.list_fit_nodes(), uploads.shard_count
+        assigned = uploads.placement.list_assigned_shards(self.node_index, nodes, shard_count)
+        indices = assigned if (is_group := shard_index in assigned) else [shard_index]
         async with self._fetch_locks[None if is_group else shard_index]:
             if keys := self.list_uncached_slices(uploads.uploads, indices, is_remote_only=True):
                 uploads.row_counts["taken_over_rows"] += len(keys)
@@ -303,39 +312,26 @@ class TileReader:
     ) -> None:
         """Write `slices` from the peers to their offsets. Every batch ends before an error does."""
 
-        def get_avoided_node(key: SliceKey) -> int | None:
-            return key.upload.layout.placement.get_owner(key.slice_index) if is_urgent else None
-
-        def iterate_batches() -> Iterator[dict[int, SliceRead]]:
+        def iterate_batches() -> Iterator[dict[int, SliceKey]]:
             """The adjacent slices of one upload stay together, because they may share a stripe."""
-            batch: dict[int, SliceRead] = {}
+            batch: dict[int, SliceKey] = {}
             size = 0
             for _, items in groupby(slices.items(), lambda item: item[1].upload.name):
-                reads = {
-                    offset: SliceRead(
-                        *key[:2], np.empty(key.stored_size, np.uint8).data, get_avoided_node(key)
-                    )
-                    for offset, key in items
-                }
-                batch |= reads
-                size += sum(len(read.plaintext) for read in reads.values())
+                batch |= (keys := dict(items))
+                size += sum(key.stored_size for key in keys.values())
                 if size >= READ_BATCH_BYTES or len(batch) >= BATCH_SLICE_COUNT:
                     yield batch
                     batch, size = {}, 0
             if batch:
                 yield batch
 
-        def write_slices(reads: dict[int, SliceRead]) -> None:
-            for offset, read in reads.items():
-                memory.write_bytes(offset, slices[offset].select_findings(read.plaintext))
-
         async def fetch_next_batch() -> bool:
             async with self._batch_slots:
-                if reads := next(batches, None):
-                    await self._reader.read_remote_slices(list(reads.values()), is_urgent)
-                    await run_on_cpu(write_slices, reads)
-                    on_written(list(reads))
-                return bool(reads)
+                if batch := next(batches, None):
+                    preferred_nodes = [] if is_urgent else self._list_slow_cpu_nodes()
+                    await self._run_fetch(SliceFetch(memory, batch, is_urgent, preferred_nodes))
+                    on_written(list(batch))
+                return bool(batch)
 
         async def fetch_batches() -> None:
             while await fetch_next_batch():
@@ -343,6 +339,18 @@ class TileReader:
 
         batches = iterate_batches()
         await gather_results(fetch_batches() for _ in range(CONCURRENT_BATCH_COUNT * bool(slices)))
+
+    def _list_slow_cpu_nodes(self) -> list[int]:
+        """Return the nodes that are unfit only by their CPU, whose disk and link can send slices.
+
+        One copy costs the cluster 1/k of decoding, but takes longer, so only before the close.
+        """
+        statuses = self._peers.statuses.items()
+        return [
+            i
+            for i, s in statuses
+            if s.has_slow_cpu and replace_fields(s, has_slow_cpu=False).is_fit
+        ]
 
 
 def _apply_to_sample(

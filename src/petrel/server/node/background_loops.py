@@ -152,7 +152,10 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         shapes = (task.catalog.proxy_sets.get_newest_set().shape for task in node.tasks.values())
         free_bytes = sum(get_max_body_size(*shape) for shape in shapes)
         number = sum_round_numbers(snapshot)
-        workers.set_view(NodeView(addresses, number, own_site_count, free_bytes))
+        peers = services.core.peers
+        unfit = (i for i, status in peers.statuses.items() if not status.is_fit)
+        unfit_peers = frozenset(filter(peers.is_suspended, unfit))
+        workers.set_view(NodeView(addresses, number, own_site_count, free_bytes, unfit_peers))
 
     async def poll_upload_writers() -> None:
         await gateway.measure_activity()
@@ -348,12 +351,15 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             is_pending=has_fragments,
             poll_seconds=4,
         ),
-        Loop(
-            services.uploads.preparer.prepare_slices,
-            [ROUNDS, UPLOADS],
-            pause_seconds=1,
-            is_pending=lambda: services.uploads.preparer.is_paused,
-            is_optional=True,
+        *(
+            Loop(
+                preparer.prepare_slices,
+                [ROUNDS, UPLOADS],
+                pause_seconds=0.5,
+                is_pending=preparer.has_postponed_slices,
+                is_optional=True,
+            )
+            for preparer in services.uploads.preparers
         ),
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(

@@ -132,8 +132,9 @@ class RoundJobs:
 
     async def list_cached_shards(self, round_number: int) -> frozenset[int]:
         workspace = await self._workspaces.open_workspace(round_number)
-        shards = range(workspace.plan.geometry.shard_count)
-        return frozenset(filter(workspace.has_inputs, shards))
+        is_fit = self._peers.node_index in self._peers.list_fit_nodes()
+        has_inputs = workspace.has_inputs if is_fit else workspace.has_cached_inputs
+        return frozenset(filter(has_inputs, range(workspace.plan.geometry.shard_count)))
 
     async def list_first_release_findings(self, request: FirstReleaseRequest) -> set[int]:
         workspace = await self._workspaces.open_workspace(request.key.round_number)
@@ -212,9 +213,18 @@ class RoundJobs:
         logger.info("finding analyzed", round=request.round_number, finding=index, seconds=seconds)
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
+    def _list_own_shards(self, workspace: RoundWorkspace) -> list[int]:
+        """Return the shards that need no request. Only a fit owner fetches inputs without one."""
+        placement, count = workspace.plan.placement, workspace.plan.geometry.shard_count
+        node_index, fit_nodes = self._peers.node_index, self._peers.list_fit_nodes()
+        own_shards = placement.list_shards(node_index, count)
+        if node_index not in fit_nodes:
+            return list(filter(workspace.has_cached_inputs, own_shards))
+        assigned = placement.list_assigned_shards(node_index, fit_nodes, count)
+        return [index for index in assigned if index in own_shards or workspace.has_inputs(index)]
+
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
-        started_at, plan = time.monotonic(), workspace.plan
-        shards = iter(plan.placement.list_shards(self._peers.node_index, plan.geometry.shard_count))
+        started_at, shards = time.monotonic(), iter(self._list_own_shards(workspace))
         assembly = self._open_assembly(workspace, key)
 
         async def combine_remaining_shards() -> None:

@@ -117,6 +117,11 @@ class RoundWorkspace:
         remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
         return remote_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
 
+    def has_cached_inputs(self, shard_index: int) -> bool:
+        """Like `has_inputs`, for a node whose disk may hang or lack the fragments."""
+        uncached_count = self.tiles.count_uncached_rows(self._uploads, shard_index)
+        return uncached_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
+
     async def run_on_tile(
         self,
         shard_index: int,

@@ -89,14 +89,8 @@ class CoreServices:
         epoch.on_increment = self.byte_workers.set_epoch
         self.fragments = LocalFragments(data.fragments)
         self.slice_cache = SliceCache(budget.cache_bytes)
-        self.fragment_reader = reader = FragmentReader(peers)
-        self.tiles = TileReader(
-            reader,
-            data.fragments,
-            self.slice_cache,
-            self.compute_pool,
-            peers.list_operational_nodes,
-        )
+        self.fragment_reader = FragmentReader(peers)
+        self.tiles = self._create_tile_reader()
 
     def select_task(self, task: str) -> "CoreServices":
         """Return a copy for another task than the default one. It shares what is not replaced."""
@@ -111,12 +105,14 @@ class CoreServices:
         core.blobs = ReplicatedBlobs(
             peers, data.blobs, self.epoch, self.get_membership, core._is_blob_lost
         )
-        core.slice_cache = cache = self.slice_cache.create_task_cache()
-        core.compute_pool = pool = self.compute_pool.select_task(task)
-        core.tiles = TileReader(
-            self.fragment_reader, data.fragments, cache, pool, self.peers.list_operational_nodes
-        )
+        core.slice_cache = self.slice_cache.create_task_cache()
+        core.compute_pool = self.compute_pool.select_task(task)
+        core.tiles = core._create_tile_reader()
         return core
+
+    def _create_tile_reader(self) -> TileReader:
+        fetch_slices, store = self.byte_workers.fetch_slices, self.data.fragments
+        return TileReader(self.peers, fetch_slices, store, self.slice_cache, self.compute_pool)
 
     def _is_blob_lost(self, name: BlobName) -> bool:
         return bool(self.store.snapshot.get(records.LOST_FILES, str(name)))

@@ -29,8 +29,9 @@ class UploadServices:
         self.gateway = Gateway(
             peers, store, proxy_sets, planner, reader, keyring, self.attempt_budget, saver
         )
-        self.preparer = SlicePreparer(
-            peers, store, planner, core.tiles, core.slice_cache, core.load
-        )
+        self.preparers = [
+            SlicePreparer(index, peers, store, planner, core.tiles, core.slice_cache, core.load)
+            for index in range(2)
+        ]
         core.gateways.add_gateway(self.gateway)
         self.resume_router = ResumeRouter(peers, core.gateways, keyring)

@@ -15,6 +15,8 @@ from petrel.server.round_plans import StoredUpload
 from petrel.server.upload.outbox import LAG_TIMEOUT_SECONDS, Outboxes
 from petrel.server.upload.stripe_encoder import EncodedStripe
 from petrel.storage.fragment_log import FragmentWrite, build_runs
+from petrel.storage.fragment_store import Extent
+from petrel.storage.layout import Stripe
 
 LAG_CHECK_SECONDS = 0.5
 
@@ -59,8 +61,9 @@ class StripeWriter:
         """`release_bytes` gets the size of each fragment once, when its write has ended."""
         writes_by_node = defaultdict[int, list[FragmentWrite]](list)
         for stripe, fragments in stripes:
-            for node, fragment in zip(stripe.nodes, fragments, strict=True):
-                writes_by_node[node].append((self._name, stripe.extent.offset, fragment))
+            for position, fragment in enumerate(fragments):
+                node, extent = self._locate_fragment(stripe, position)
+                writes_by_node[node].append((self._name, extent.offset, fragment))
         batch = _Batch(writes_by_node.keys() & self._pending_writes.keys())
 
         def end_write(node: int, size: int, write: _Write) -> None:
@@ -105,6 +108,15 @@ class StripeWriter:
                 return {node: min(self._replies[node]).epoch for node in synced_nodes}
             self._has_progressed.clear()
             await self._has_progressed.wait()
+
+    def _locate_fragment(self, stripe: Stripe, position: int) -> tuple[int, Extent]:
+        """A dropped holder's slice goes to its standby, which would else read k fragments."""
+        node, copy = stripe.nodes[position], None
+        if node not in self._pending_writes:
+            indices = self._layout.list_slice_indices(stripe)
+            if position < len(indices):
+                copy = self._layout.locate_standby_copy(indices[position])
+        return copy or (node, stripe.extent)
 
     async def _verify_holder(self, node: int) -> WriteReply:
         extents = [stripe.extent for stripe in self._layout.list_stripes(node)]
