@@ -130,6 +130,11 @@ def test_node_is_not_slow_unless_a_quorum_could_relieve_it(peers):
     assert not any(list_verdicts(SlowCpuDetector(0, 8), range(30), LOADED, peers))
 
 
+def test_least_busy_node_is_not_slow_if_competitors_fill_every_machine():
+    usage, peers = CpuUsage(0.1, 0.1), create_peer_statuses(26, 0.3)
+    assert not any(list_verdicts(SlowCpuDetector(0, 8), range(30), usage, peers))
+
+
 @pytest.mark.parametrize(("published_at", "cleared_at"), [(10, 61), (200, 229), (5000, 901)])
 def test_relieved_node_returns_after_the_round(published_at, cleared_at):
     list_verdicts(detector := SlowCpuDetector(0, 8), [0, 1], LOADED)

@@ -12,6 +12,8 @@ from petrel.server.cpu_meter import CpuUsage
 MIN_SLOWDOWN_FACTOR = 2
 MIN_LOADED_FRACTION = 0.5
 """Of the available cores. A node that uses this much during a round is short of them."""
+MIN_PEER_FRACTION = 0.25
+"""Of this node's cores. If competitors leave no node an idle core, the figures show only demand."""
 LOADED_CONFIRMATION_SECONDS = 1.0
 IDLE_CONFIRMATION_SECONDS = 4.0
 MIN_HOLD_SECONDS = 60
@@ -56,6 +58,7 @@ class SlowCpuDetector:
         # A smaller machine that has its own cores is slow only once it needs more.
         is_short = is_loaded or MIN_SLOWDOWN_FACTOR * available < self._core_count
         is_short &= MIN_SLOWDOWN_FACTOR * available < self.peer_cores
+        is_short &= self.peer_cores >= MIN_PEER_FRACTION * self._core_count
         self._short_since = min(self._short_since, now) if is_short else math.inf
         delay_seconds = LOADED_CONFIRMATION_SECONDS if is_loaded else IDLE_CONFIRMATION_SECONDS
         if is_confirmed := now >= self._short_since + delay_seconds:
