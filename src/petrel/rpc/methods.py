@@ -68,6 +68,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     waiting_upload_count: int = 0
     node_list_version: int = 1
     has_storage_fault: bool = False
+    has_hung_disk: bool = False
+    """One kind of storage fault: calls that need the disk would never be answered."""
     has_failed_step: bool = False
     has_slow_link: bool = False
     has_slow_cpu: bool = False
@@ -91,6 +93,11 @@ class NodeStatus(Struct, frozen=True, array_like=True):
         """Whether the node's disk, link and CPU can do a share of the work without delaying it."""
         return self.is_operational and not self.is_impaired
 
+    @property
+    def withdrawal_cause(self) -> str | None:
+        """Why the node serves no site, and the calls to it are failed, although it is reachable."""
+        return "hung disk" if self.has_hung_disk else "slow link" if self.has_slow_link else None
+
     def is_equivalent(self, other: "NodeStatus") -> bool:
         """Whether only the measurements differ, and neither disk or both are full."""
         has_same_list = self.node_list_version == other.node_list_version
@@ -100,7 +107,7 @@ class NodeStatus(Struct, frozen=True, array_like=True):
         is_full = self.usable_bytes == 0
         faults = self.has_slow_disk, self.is_diverged, self.has_storage_fault, self.has_failed_step
         states = self.is_operational, self.is_ready, self.reaches_majority
-        return *states, self.has_slow_link, self.has_slow_cpu, is_full, *faults
+        return *states, self.has_hung_disk, self.has_slow_link, self.has_slow_cpu, is_full, *faults
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)

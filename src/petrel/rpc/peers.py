@@ -122,8 +122,10 @@ class Peers(PeerTransport):
         return self._select_addresses([*self.statuses, *self._retained_holders])
 
     def _select_addresses(self, indices: Iterable[int]) -> dict[int, NodeAddress]:
+        """A node with a hung disk gets no fragment connection, so calls on one fail at once."""
         addresses = dict(enumerate(self.registry.node_list.addresses))
-        return {index: addresses[index] for index in indices if index in addresses}
+        hung_nodes = {index for index, status in self.statuses.items() if status.has_hung_disk}
+        return {i: addresses[i] for i in indices if i in addresses and i not in hung_nodes}
 
     def list_reachable_nodes(self) -> KeysView[int]:
         return self.statuses.keys()
@@ -299,19 +301,19 @@ class Peers(PeerTransport):
     async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> str:
         """Return the reason or raise ApiError once the node has failed.
 
-        Also return once either end's link becomes slow. That fails the pending calls, which go to
-        other nodes, and discards the bytes that congest the link.
+        Also return once either end's link becomes slow, or its disk hangs. That fails the pending
+        calls, which go to other nodes, and discards the bytes that congest the link.
         """
         is_requested = self._exchange_requests[node_index]
         is_requested.set()
         factor = 1 if self.node_index < node_index else REQUESTER_PREFERENCE_FACTOR
-        was_slow, is_rising, previous_seconds = True, False, math.inf
+        was_withdrawn, is_rising, previous_seconds = True, False, math.inf
         while detector.is_connected:
             if node_index in self.statuses:
-                is_slow = self.has_slow_link(node_index) or self.has_slow_link(self.node_index)
-                if is_slow and not was_slow:
-                    return "slow link"
-                was_slow = is_slow
+                peer, own = self.statuses[node_index], self.statuses[self.node_index]
+                if (cause := peer.withdrawal_cause or own.withdrawal_cause) and not was_withdrawn:
+                    return cause
+                was_withdrawn = cause is not None
             detector.probe_bulk_connection_if_due()
             contact_time = detector.get_contact_time(self._contact_times.get(node_index, 0))
             unresponsive_seconds = time.monotonic() - contact_time

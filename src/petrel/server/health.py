@@ -35,6 +35,7 @@ from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fitness import FitnessMonitor
 from petrel.server.fragments.local import LocalFragments
+from petrel.server.hung_disk import HUNG_DISK_REASON, HungDiskMonitor
 from petrel.server.reference_records import apply_reference_records
 from petrel.server.restore_loader import load_restore_plan
 from petrel.server.slow_link import SLOW_LINK_REASON
@@ -60,6 +61,7 @@ class NodeHealth:
         blob_reconciler: BlobReconciler,
         count_repairs: Callable[[], int],
         fragments: LocalFragments,
+        hung_disk: HungDiskMonitor,
         describe_step_failure: Callable[[], str | None],
         data_path: Path,
         get_peer_certificate_expiry: Callable[[], datetime],
@@ -77,6 +79,7 @@ class NodeHealth:
         self._blob_reconciler = blob_reconciler
         self._count_repairs = count_repairs
         self._fragments = fragments
+        self.hung_disk = hung_disk
         self._describe_step_failure = describe_step_failure
         self._data_path = data_path
         self._get_peer_certificate_expiry = get_peer_certificate_expiry
@@ -102,6 +105,12 @@ class NodeHealth:
     def describe_fault(self) -> str | None:
         """Return why the other nodes avoid this one, although it may be ready."""
         return self._fragments.storage_fault or self._describe_step_failure()
+
+    def get_withdrawal_reason(self) -> str | None:
+        """Return why this node has left its sites to the others, which can serve them."""
+        if self.hung_disk.is_hung:
+            return HUNG_DISK_REASON
+        return SLOW_LINK_REASON if self.slow_link.is_slow else None
 
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
@@ -166,6 +175,9 @@ class NodeHealth:
         )
 
     def _get_outage_reason(self) -> str | None:
+        if self.hung_disk.is_hung:  # It is the cause of any failure of etcd.
+            is_failed = self._supervisor.has_failed_disk
+            return self._supervisor.get_status().format_message() if is_failed else HUNG_DISK_REASON
         if not self._supervisor.is_serving:
             pending_upgrade = describe_pending_upgrade(self._peers.protocol_versions)
             return pending_upgrade or self._supervisor.get_status().format_message()
@@ -178,7 +190,7 @@ class NodeHealth:
         copy_count = self.get_membership().copy_count
         if len(self._peers.statuses) < copy_count:
             return f"The node reaches fewer than {copy_count} nodes."
-        return SLOW_LINK_REASON if self.slow_link.is_slow else None
+        return self.get_withdrawal_reason()
 
     def get_status(self) -> NodeStatus:
         is_round_active = self.get_status_interval_seconds() < IDLE_STATUS_INTERVAL_SECONDS
@@ -193,7 +205,8 @@ class NodeHealth:
             self.is_diverged or find_branch_directory(self._data_path) is not None,
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
-            has_storage_fault=self._fragments.storage_fault is not None,
+            has_storage_fault=self._fragments.storage_fault is not None or self.hung_disk.is_hung,
+            has_hung_disk=self.hung_disk.is_hung,
             has_failed_step=self._describe_step_failure() is not None,
             has_slow_link=self.slow_link.is_slow,
             has_slow_cpu=self.fitness.has_slow_cpu,

@@ -1,6 +1,7 @@
 """The node's side of its byte workers: starting them, and choosing one for each socket."""
 
 import asyncio
+import math
 import socket
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -26,6 +27,7 @@ Result = TypeVar("Result")
 
 START_TIMEOUT_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 2.0
+COMMIT_TIME_TIMEOUT_SECONDS = 1.0
 TCP_INFO_TIMEOUT_SECONDS = 0.5
 """A hung worker delays the detection of a failed peer by this much."""
 
@@ -123,6 +125,12 @@ class ByteWorkerPool:
             async with asyncio.timeout(TCP_INFO_TIMEOUT_SECONDS):
                 await calls.wait_until(lambda: any(map(condition, calls.results.values())))
         return any(map(condition, calls.results.values()))
+
+    async def fetch_commit_time(self) -> float:
+        """Return the monotonic time of the last sync of fragments by a worker that answers."""
+        calls = FanOut({i: _get_files(c).get_commit_time() for i, c in enumerate(self._channels)})
+        await calls.wait_for_all(COMMIT_TIME_TIMEOUT_SECONDS)
+        return max(calls.results.values(), default=-math.inf)
 
     async def _connect_worker(self, channel: Channel) -> None:
         writer = cast(AttemptWriter, RemoteObject(channel, "writer"))

@@ -1,5 +1,7 @@
 """The peer methods that read and write this node's fragment logs, in any of its processes."""
 
+import math
+import time
 from itertools import chain
 from typing import Protocol
 
@@ -30,12 +32,17 @@ class FragmentFiles:
         self._store = store
         self._losses = losses
         self._epoch = 0
+        self._committed_at = -math.inf
         self._log = FragmentLog(store)
         self._commits = GroupQueue(self._commit_writes, COMMIT_LIMITS)
 
     async def set_epoch(self, epoch: int) -> None:
         """An outdated `epoch` is safe: no transaction counts its acknowledgements."""
         self._epoch = epoch
+
+    async def get_commit_time(self) -> float:
+        """Return the monotonic time at which the last sync of this process's log ended."""
+        return self._committed_at
 
     async def append_runs(self, runs: list[RunWrite]) -> int:
         """Like `FragmentLog.append_runs`, but concurrent calls share one sync."""
@@ -85,3 +92,5 @@ class FragmentFiles:
         except ApiError:
             spawn_task(self._losses.record_write_failure())
             raise
+        finally:
+            self._committed_at = time.monotonic()

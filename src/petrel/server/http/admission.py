@@ -1,5 +1,8 @@
 """Attributing each request to a client, and charging it to that client's allowance of CPU time."""
 
+from collections.abc import Callable
+from functools import partial
+
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -15,14 +18,13 @@ from petrel.server.http.frontend.messages import ExcludedTokens, hash_bearer_tok
 from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.cpu_accounts import PARSED_BYTE_SECONDS, REQUEST_SECONDS, CpuScheduler
 from petrel.server.listener.registry import ANONYMOUS
-from petrel.server.slow_link import SLOW_LINK_REASON, SlowLinkMonitor
 
 MAX_SITE_BODY_BYTES = 2**18
 MAX_OPERATOR_BODY_BYTES = 2**20
 
 STORE = web.AppKey("store", MetadataStore)
 SCHEDULER = web.AppKey("scheduler", CpuScheduler)
-SLOW_LINK = web.AppKey("slow_link", SlowLinkMonitor)
+WITHDRAWAL_REASON = web.AppKey[Callable[[], str | None]]("withdrawal_reason")
 TOKEN_SHA256 = web.RequestKey("token_sha256", str)
 """Absent if the request has no bearer token."""
 
@@ -30,7 +32,8 @@ TOKEN_SHA256 = web.RequestKey("token_sha256", str)
 @web.middleware
 async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
     exchange, scheduler = request[EXCHANGE], request.app[SCHEDULER]
-    site_handler = _refuse_request if request.app[SLOW_LINK].is_slow else handler
+    reason = request.app[WITHDRAWAL_REASON]()
+    site_handler = partial(_refuse_request, reason) if reason else handler
     if exchange.head.shared_tokens:
         _admit_shared_request(request)
         return await site_handler(request)
@@ -102,8 +105,8 @@ def _identify_client(request: web.Request) -> tuple[str, bool]:
     return (ANONYMOUS, False) if principal is None else (digest, principal.role == "site")
 
 
-async def _refuse_request(request: web.Request) -> web.StreamResponse:
-    return create_problem_response(UnavailableError(SLOW_LINK_REASON))
+async def _refuse_request(reason: str, request: web.Request) -> web.StreamResponse:
+    return create_problem_response(UnavailableError(reason))
 
 
 def _create_overload_response() -> web.Response:

@@ -8,8 +8,8 @@ from cryptography import x509
 from petrel.server.http.access import Authorizer
 from petrel.server.http.admission import (
     SCHEDULER,
-    SLOW_LINK,
     STORE,
+    WITHDRAWAL_REASON,
     admit_request,
     announce_slowness,
 )
@@ -56,7 +56,7 @@ def create_application(services: Services) -> web.Application:
     application = web.Application(middlewares=[admit_request, translate_errors])
     application[STORE] = services.core.store
     application[SCHEDULER] = CpuScheduler(lambda: services.core.load.has_upload_backlog)
-    application[SLOW_LINK] = services.health.slow_link
+    application[WITHDRAWAL_REASON] = services.health.get_withdrawal_reason
     authority_path = services.core.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
     endpoints = create_endpoint_handlers(services)

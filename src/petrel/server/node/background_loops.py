@@ -1,6 +1,7 @@
 """A node's background loops, and the metadata tables that wake each."""
 
 import asyncio
+import time
 from collections.abc import Coroutine
 from functools import partial
 from typing import Any
@@ -131,17 +132,18 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
     def has_any_fragments() -> bool:
         return any(_has_fragments(task.core.store.snapshot) for task in node.tasks.values())
 
-    had_slow_link = False
+    was_withdrawn = False
 
     async def update_worker_view() -> None:
-        nonlocal had_slow_link
+        nonlocal was_withdrawn
         snapshot, addresses = store.snapshot, services.core.peers.get_reachable_addresses()
-        if node.health.slow_link.is_slow:
+        if is_withdrawn := node.health.get_withdrawal_reason() is not None:
             # Both fail this node's transfers, whose sites then use other nodes.
             addresses = {}
-            if not had_slow_link:
+            if not was_withdrawn:
+                gateway.record_outage(time.monotonic())
                 workers.abort_connections()
-        had_slow_link = node.health.slow_link.is_slow
+        was_withdrawn = is_withdrawn
         if not migrations.is_current(snapshot):
             workers.set_view(NodeView(addresses))
             return
@@ -237,6 +239,15 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         ),
         Loop(
             health.measure_disk,
+            uploading,
+            pause_seconds=0.5,
+            is_pending=has_any_fragments,
+            idle_seconds=2,
+            needs_cluster=False,
+            is_node_wide=True,
+        ),
+        Loop(
+            health.hung_disk.check_disk,
             uploading,
             pause_seconds=0.5,
             is_pending=has_any_fragments,

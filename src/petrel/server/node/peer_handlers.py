@@ -16,6 +16,7 @@ from petrel.server.methods.nodes import (
     GET_INSTALLED_RELEASE,
     GET_SCHEDULE_REPORT,
     HAS_KEY_GENERATION,
+    PROBE_DISK,
     RESTART_NODE,
 )
 from petrel.server.methods.publishing import (
@@ -57,6 +58,7 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(COMMIT_TRANSACTIONS, services.core.committer.commit_transactions)
     peers.register_call(DECLARE_LOST, declare_lost)
     peers.register_call(GET_INSTALLED_RELEASE, services.restarter.get_installed_release)
+    peers.register_call(PROBE_DISK, services.health.hung_disk.handle_probe)
     peers.register_call(RESTART_NODE, services.restarter.request_restart)
     peers.register_call(HAS_KEY_GENERATION, services.core.keys.has_generation)
     peers.serve_fragment_socket = services.core.byte_workers.pass_fragment_socket

@@ -24,7 +24,7 @@ class ResumeRouter:
         """Return the node that writes a live attempt; raise UPLOAD_NOT_FOUND if none responds."""
         for attempt in snapshot.get(records.ATTEMPTS.select_round(round_number), site_name) or []:
             status = self._peers.statuses.get(attempt.gateway_index)
-            if attempt.id == upload_id and status and not status.has_slow_link:
+            if attempt.id == upload_id and status and not status.withdrawal_cause:
                 return attempt.gateway_index
         raise create_missing_upload_error()
 
