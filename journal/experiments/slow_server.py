@@ -1,6 +1,6 @@
 """The shards' tail on nine local nodes, each under a CPU quota as if it had its own machine.
 
-Usage, as root, in a network namespace: slow_server.py SCENARIO [options of `round.py local`].
+Usage, as root, in a network namespace: slow_server.py SCENARIO[:DESIGN] [benchmark options].
 `journal/shard-tail.md` has the results. Files force the verdict, and a backlog until the close.
 """
 
@@ -50,7 +50,49 @@ if "node" in sys.orig_argv:
     Peers._record_status = record_status
     NodeLoad.has_upload_backlog = property(lambda _: Path(__file__).with_name("backlog").exists())
 """
-scenario = sys.argv[1]
+DROP_PATCH = """
+    from petrel.server.byte_workers.worker import ByteWorker
+
+    def suspend_unfit_peers(worker, view, set_original=ByteWorker.set_view):
+        worker._peers._suspended_until |= dict.fromkeys(view.unfit_peers, float("inf"))
+        return set_original(worker, view)
+
+    suspend_unfit_peers.__qualname__ = "ByteWorker.set_view"
+    suspend_unfit_peers.__module__ = ByteWorker.__module__
+    ByteWorker.set_view = suspend_unfit_peers
+"""
+PAUSE_PATCH = """
+    from petrel.server.fragments.preparer import SlicePreparer
+
+    def get_conditions(preparer, get_original=SlicePreparer._get_conditions):
+        conditions = get_original(preparer)
+        return conditions if conditions and conditions.is_closed else None
+
+    SlicePreparer._get_conditions = get_conditions
+"""
+DESIGNS = {
+    "": "",
+    "drop": DROP_PATCH,
+    "drop-and-decode": DROP_PATCH
+    + """
+    from petrel.storage.layout import Layout
+
+    Layout.locate_standby_copy = lambda *_: None
+""",
+    "all-standbys": """
+    NodeLoad.has_upload_backlog = False
+""",
+    "after-close": PAUSE_PATCH,
+    "copy-after-close": PAUSE_PATCH
+    + """
+    from petrel.server.fragments.reader import FragmentRead
+    from petrel.server.publishing import dispatch
+
+    FragmentRead.preferred_nodes = property(lambda _: range(9), lambda *_: None)
+    dispatch._estimate_decoding_seconds = lambda workspace: 0
+""",
+}
+scenario, _, design = sys.argv[1].partition(":")
 cpu_fraction, verdict_seconds = SCENARIOS[scenario]
 directory = Path(tempfile.mkdtemp())
 groups = [Path(f"/sys/fs/cgroup/cpu/petrel-{os.getpid()}-{index}") for index in range(9)]
@@ -122,7 +164,7 @@ def print_result(lines):
     rows = {name: count for name, count in own.get(SLOW_NODE, {}).items() if "rows" in name}
     uncached_count = sum(e.get("disk_rows", 0) + e.get("taken_over_rows", 0) for e in own.values())
     print(
-        f"{scenario}: burst {report['last_receipt_at'] - report['started_at']:.1f} s, "
+        f"{sys.argv[1]}: burst {report['last_receipt_at'] - report['started_at']:.1f} s, "
         f"to the close {report['closed_at'] - report['last_receipt_at']:.1f} s, "
         f"statistics {published['statistics_seconds']:.1f} s, "
         f"shards {published['shards_seconds']:.1f} s, "
@@ -136,8 +178,8 @@ def print_result(lines):
 
 
 def main():
-    (directory / "sitecustomize.py").write_text(VERDICT_PATCH)
-    os.environ["PYTHONPATH"] = str(directory)
+    (directory / "sitecustomize.py").write_text(VERDICT_PATCH + DESIGNS[design])
+    os.environ["PYTHONPATH"] = f"{directory}:{os.environ.get('PYTHONPATH', '')}"
     print_results, lines = benchmark.print_results, []
     benchmark.PinnedCluster, benchmark.Worker = QuotaCluster, FaultWorker
     benchmark.print_results = lambda *arguments: lines.extend(print_results(*arguments)) or lines
