@@ -51,15 +51,9 @@ if "node" in sys.orig_argv:
     NodeLoad.has_upload_backlog = property(lambda _: Path(__file__).with_name("backlog").exists())
 """
 DROP_PATCH = """
-    from petrel.server.byte_workers.worker import ByteWorker
+    from petrel.server.upload import holders
 
-    def suspend_unfit_peers(worker, view, set_original=ByteWorker.set_view):
-        worker._peers._suspended_until |= dict.fromkeys(view.unfit_peers, float("inf"))
-        return set_original(worker, view)
-
-    suspend_unfit_peers.__qualname__ = "ByteWorker.set_view"
-    suspend_unfit_peers.__module__ = ByteWorker.__module__
-    ByteWorker.set_view = suspend_unfit_peers
+    holders.MAX_SIZE_FACTOR = 1.2  # Nine nodes then omit a slow holder, as 27 do.
 """
 PAUSE_PATCH = """
     from petrel.server.fragments.preparer import SlicePreparer

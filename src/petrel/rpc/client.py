@@ -38,6 +38,8 @@ class PeerClient:
     def __init__(self, node_index: int, certificates: PeerCertificates) -> None:
         self.node_index = node_index
         self.handlers = MethodTable()
+        self.omitted_holders: frozenset[int] = frozenset()
+        """In a byte worker: the nodes that stay suspended for as long as the node says."""
         self._client_context = handshake.create_client_context(certificates)
         self._addresses: Mapping[int, NodeAddress] = {}
         self._fragment_connections: dict[int, asyncio.Task[Connection]] = {}
@@ -64,7 +66,8 @@ class PeerClient:
         self._suspended_until[node_index] = time.monotonic() + SUSPENSION_SECONDS
 
     def is_suspended(self, node_index: int) -> bool:
-        return time.monotonic() < self._suspended_until.get(node_index, 0)
+        is_omitted = node_index in self.omitted_holders
+        return is_omitted or time.monotonic() < self._suspended_until.get(node_index, 0)
 
     async def call(
         self,

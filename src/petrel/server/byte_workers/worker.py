@@ -58,6 +58,9 @@ class NodeView:
     """The worker's part of the enrolled sites."""
     free_response_bytes: int = 0
     unfit_peers: frozenset[int] = frozenset()
+    """Reads ask them last."""
+    omitted_holders: frozenset[int] = frozenset()
+    """Uploads drop them as soon as they lag."""
 
 
 @dataclass(frozen=True)
@@ -108,6 +111,7 @@ class ByteWorker:
     async def set_view(self, view: NodeView) -> None:
         has_round_closed, self._view = view.round_number != self._view.round_number, view
         self._peers.set_reachable_nodes(view.reachable_nodes)
+        self._peers.omitted_holders = view.omitted_holders
         self._peers.open_fragment_connections()
         self._scheduler.set_round(view.round_number)
         if has_round_closed:

@@ -157,7 +157,9 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         peers = services.core.peers
         unfit = (i for i, status in peers.statuses.items() if not status.is_fit)
         unfit_peers = frozenset(filter(peers.is_suspended, unfit))
-        workers.set_view(NodeView(addresses, number, own_site_count, free_bytes, unfit_peers))
+        omitted = gateway.list_omitted_holders(services.core.get_membership())
+        view = NodeView(addresses, number, own_site_count, free_bytes, unfit_peers, omitted)
+        workers.set_view(view)
 
     async def poll_upload_writers() -> None:
         await gateway.measure_activity()

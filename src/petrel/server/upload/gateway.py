@@ -34,6 +34,7 @@ from petrel.protocol.parts import parse_part_id
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, create_upgrade_error, get_max_body_size
 from petrel.protocol.votes import get_rounding_phase
+from petrel.rpc.methods import NodeStatus
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.fragments.reader import FragmentReader
@@ -44,7 +45,7 @@ from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.server.upload.activity import ActivityMonitor
 from petrel.server.upload.attempt_budget import AttemptBudget
-from petrel.server.upload.holders import select_holders
+from petrel.server.upload.holders import select_holders, select_omitted_holders
 from petrel.server.upload.lost_attempts import LOSS_ERROR_CODES, LostAttempts
 from petrel.server.upload.messages import AttemptPlan, BodyDescription, StoragePlan, UploadActivity
 from petrel.server.upload.prefix_recovery import read_slices
@@ -458,11 +459,17 @@ class Gateway:
         declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"
         return self._keyring.compute_digest("body", declaration)[:16].hex()
 
+    def list_omitted_holders(self, membership: Membership) -> frozenset[int]:
+        return select_omitted_holders(self._list_writable_members(membership), membership)
+
     def _select_holders(self, round_: Round) -> tuple[int, ...]:
         membership, redundancy = round_.membership, round_.settings.storage.redundancy
-        peers, statuses = self._peers, self._peers.statuses
-        members = [statuses[i] for i in peers.list_writable_nodes() if i in membership.node_ids]
-        return select_holders(members, peers.has_lagged, membership, redundancy)
+        members = self._list_writable_members(membership)
+        return select_holders(members, self._peers.has_lagged, membership, redundancy)
+
+    def _list_writable_members(self, membership: Membership) -> list[NodeStatus]:
+        peers = self._peers
+        return [peers.statuses[i] for i in peers.list_writable_nodes() if i in membership.node_ids]
 
     def _check_holders(
         self, holders: tuple[int, ...], operational_nodes: list[int], membership: Membership

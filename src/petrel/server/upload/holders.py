@@ -32,3 +32,16 @@ def select_holders(
     fit = [status for status in holders if status.is_fit]
     is_cheap = get_relative_size(fit) <= MAX_SIZE_FACTOR * get_relative_size(holders)
     return tuple(s.node_index for s in (fit if is_cheap and len(fit) >= copy_count else holders))
+
+
+def select_omitted_holders(
+    writable: Sequence[NodeStatus], membership: Membership
+) -> frozenset[int]:
+    """Return the nodes with a slow CPU that running attempts should drop, as new ones omit them.
+
+    Their slices then go to the standbys. With full copies, such a node would only fetch them again.
+    """
+    holders = select_holders(writable, lambda _: False, membership, "coded")
+    if Placement(membership).choose_data_fragment_count("coded", len(holders)) == 1:
+        return frozenset()
+    return frozenset(s.node_index for s in writable if s.has_slow_cpu).difference(holders)
