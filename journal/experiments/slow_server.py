@@ -29,7 +29,7 @@ SCENARIOS = {
     "region-at-close": (1, None),
 }
 OPTIONS = (
-    "local --sdk --nodes 9 --sites 400 --images 368640 --findings 20 --rounds 2 --processes 2 "
+    "local --sdk --nodes 9 --sites 300 --images 368640 --findings 20 --rounds 2 --processes 2 "
     "--pause-seconds 4 --close-by command --set aggregation.enable_audit=false --json"
 )
 VERDICT_PATCH = f"""
