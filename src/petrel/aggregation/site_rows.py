@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation._site_rows import add_code_counts, fill_products
 from petrel.aggregation.levels import Doubles, Mask
+from petrel.aggregation.threads import list_blocks
 from petrel.protocol.codes import NAN_CODE, Codes
 
 BLOCK_ROW_COUNT = 128
@@ -14,7 +15,7 @@ BLOCK_ROW_COUNT = 128
 
 
 def list_row_blocks(row_count: int) -> list[slice]:
-    return [slice(start, start + BLOCK_ROW_COUNT) for start in range(0, row_count, BLOCK_ROW_COUNT)]
+    return list_blocks(row_count, BLOCK_ROW_COUNT)
 
 
 def multiply_exactly(matrix: NDArray[np.uint8 | np.bool_], integers: Doubles) -> Doubles:

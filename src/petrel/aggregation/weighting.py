@@ -5,7 +5,6 @@ by looking independent. No weight rewards agreement with the consensus: sites th
 copying the teacher, so a reward would remove whatever the teacher does not yet contain.
 """
 
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,6 +17,7 @@ from petrel.aggregation.group_search import multiply_residuals
 from petrel.aggregation.groups import compute_group_factors
 from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.site_rows import count_votes
+from petrel.aggregation.threads import map_blocks
 from petrel.aggregation.windows import Window, get_bounds
 from petrel.protocol.codes import NAN_CODE, Codes
 
@@ -123,7 +123,6 @@ def compute_group_weights(
                 is_in_correlated_group[block] = find_group_members(wide_cosines, max_size)
 
     blocks = np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT))
-    with ThreadPoolExecutor(thread_count) as threads:
-        list((threads.map if min(thread_count, len(blocks)) > 1 else map)(search_block, blocks))
+    map_blocks(search_block, blocks, thread_count)
     cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
     return np.minimum(factors / cap, 1), is_in_correlated_group

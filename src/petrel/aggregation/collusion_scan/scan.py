@@ -92,11 +92,20 @@ class FindingScan:
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""
+        return self.search_with_model(*self.fit_search_model(sample), selection)
+
+    def fit_search_model(self, sample: Rows) -> tuple[ScanModel, Codes]:
+        """Return the first arguments of `search_with_model`."""
+        return self._fit_model(sample, len(self.rows))
+
+    def search_with_model(
+        self, model: ScanModel, votes: Codes, selection: Selection, thread_count: int = 1
+    ) -> list[FoundGroup]:
         if self.image_count < MIN_IMAGE_COUNT or not selection.votes.size:
             return []
         factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
-        model, votes = self._fit_model(sample, len(self.rows))
-        search = GroupSearch(model, votes, shorten_selection(model, selection), self.image_count)
+        selection = shorten_selection(model, selection, thread_count)
+        search = GroupSearch(model, votes, selection, self.image_count, thread_count)
         groups, remaining_count = [], self.max_limited_count
         for evidence_count, strength, min_size in (t for t in TESTS if t[-1] <= self.fault_budget):
             for rows, count in search.find_groups(evidence_count, factor * strength, min_size):

@@ -11,6 +11,7 @@ from petrel.aggregation.collusion_scan.model import ScanModel, normalize_columns
 from petrel.aggregation.collusion_scan.patterns import EPSILON, sum_squares
 from petrel.aggregation.collusion_scan.selection import Selection
 from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.threads import list_blocks, map_blocks
 from petrel.protocol.codes import NAN_CODE, Codes
 
 MAX_GROUP_COUNT = 3
@@ -19,7 +20,9 @@ MIN_SEARCHED_IMAGE_COUNT = 100
 SEED_IMAGES_PER_CRITERION = 48
 CANDIDATE_COUNTS = (128, 48, 16, 16)
 """The best candidates that continue after each step."""
-IMPUTATION_BATCH_SIZE = 64
+WHITENED_BLOCK_IMAGE_COUNT = 64
+"""A block's temporary arrays stay in the CPU's cache."""
+PROJECTED_BLOCK_IMAGE_COUNT = 384
 UNWHITENED_SHARE = 0.7
 """Whitening cancels the honest sites' errors in the loadings, but also part of a group's shift."""
 ORDINARY_QUANTILE = 0.97
@@ -52,25 +55,59 @@ class GroupSearch:
     """
 
     def __init__(
-        self, model: ScanModel, sample: Codes, selection: Selection, image_count: int
+        self,
+        model: ScanModel,
+        sample: Codes,
+        selection: Selection,
+        image_count: int,
+        thread_count: int,
     ) -> None:
-        padding = (0, 0), (0, max(MIN_SEARCHED_IMAGE_COUNT - len(selection.votes), 0))
-        self._model, self._scores = model, np.pad(selection.scores, padding)
+        padding = (0, max(MIN_SEARCHED_IMAGE_COUNT - len(selection.votes), 0))
+        self._model, self._scores = model, np.pad(selection.scores, ((0, 0), padding))
         self._is_found = np.zeros(len(model.rows), np.bool_)
-        self._image_count = image_count
-        self._ordinary_patterns, ordinary = model.whiten_votes(sample)
-        typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
-        self._ordinary = _limit_norms(ordinary, typical_norm)
-        votes = np.pad(selection.votes.T, padding, constant_values=NAN_CODE)
-        patterns, whitened = model.whiten_votes(votes)
-        self._whitened = _limit_norms(whitened, typical_norm)
-        whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
-        patterns *= UNWHITENED_SHARE
-        patterns += whitened
-        self._deviations = np.ascontiguousarray(patterns.T)
-        del patterns, whitened  # The imputed copy would raise the peak memory.
-        self._imputed_deviations = _impute_abstentions(
-            self._deviations, votes.T != NAN_CODE, model.group_size
+        self._image_count, self._thread_count = image_count, thread_count
+        typical_norm = self._whiten_sample(sample)
+        votes = np.pad(selection.votes, (padding, (0, 0)), constant_values=NAN_CODE)
+        self._whiten_selection(votes, typical_norm)
+
+    def _whiten_sample(self, sample: Codes) -> float:
+        """Return the median norm of the whitened patterns of `sample` [site, image]."""
+        self._ordinary_patterns, self._ordinary = np.empty((2, *sample.shape), np.float32)
+
+        def whiten_block(images: slice) -> Floats:
+            patterns, whitened = self._model.whiten_votes(sample[:, images])
+            self._ordinary_patterns[:, images], self._ordinary[:, images] = patterns, whitened
+            return sum_squares(whitened)
+
+        blocks = list_blocks(sample.shape[1], WHITENED_BLOCK_IMAGE_COUNT)
+        norms = np.sqrt(np.concatenate(map_blocks(whiten_block, blocks, self._thread_count)))
+        typical_norm = float(np.median(norms)) + EPSILON
+        self._ordinary /= _compute_divisors(norms, typical_norm)
+        return typical_norm
+
+    def _whiten_selection(self, votes: Codes, typical_norm: float) -> None:
+        """`votes` is [image, site]."""
+        model, has_abstentions = self._model, votes.max() == NAN_CODE
+        self._whitened = np.empty(votes.T.shape, np.float32)
+        self._deviations = self._imputed_deviations = np.empty(votes.shape, np.float32)
+        if has_abstentions:
+            self._imputed_deviations = np.empty_like(self._deviations)
+
+        def whiten_block(images: slice) -> None:
+            patterns, whitened = model.whiten_votes(np.ascontiguousarray(votes[images].T))
+            divisors = _compute_divisors(np.sqrt(sum_squares(whitened)), typical_norm)
+            np.divide(whitened, divisors, out=self._whitened[:, images])
+            whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
+            patterns *= UNWHITENED_SHARE
+            patterns += whitened
+            self._deviations[images] = patterns.T
+            if has_abstentions:
+                self._imputed_deviations[images] = _impute_abstentions(
+                    self._deviations[images], votes[images] != NAN_CODE, model.group_size
+                )
+
+        map_blocks(
+            whiten_block, list_blocks(len(votes), WHITENED_BLOCK_IMAGE_COUNT), self._thread_count
         )
 
     def find_groups(
@@ -140,7 +177,18 @@ class GroupSearch:
 
     def _project_images(self, directions: Floats) -> tuple[Floats, Floats]:
         """Return the projections [direction, selected image], and their ordinary deviations."""
-        return directions.T @ self._whitened, _estimate_deviations(directions.T @ self._ordinary)
+        projections, ordinary = (
+            self._multiply_matrices(directions.T, images)
+            for images in (self._whitened, self._ordinary)
+        )
+        return projections, _estimate_deviations(ordinary)
+
+    def _multiply_matrices(self, rows: Floats, images: Floats) -> Floats:
+        """Return `rows` [row, site] @ `images` [site, image]."""
+        blocks = list_blocks(images.shape[1], PROJECTED_BLOCK_IMAGE_COUNT)
+        return np.hstack(
+            map_blocks(lambda block: rows @ images[:, block], blocks, self._thread_count)
+        )
 
     def _evaluate_directions(
         self, projections: Floats, deviations: Floats, count: int
@@ -170,8 +218,11 @@ class GroupSearch:
     def _compute_contrasts(self, is_member: Mask, evidence_count: int) -> Floats:
         """Return the contrast of each group of `is_member` [group, site]."""
         members = is_member.astype(np.float32)
-        extremes = np.sort(np.abs(members @ self._deviations.T), axis=1)[:, -evidence_count]
-        ordinary = np.sort(np.abs(members @ self._ordinary_patterns), axis=1)
+        selected, ordinary = (
+            np.sort(np.abs(self._multiply_matrices(members, images)), axis=1)
+            for images in (self._deviations.T, self._ordinary_patterns)
+        )
+        extremes = selected[:, -evidence_count]
         # A sum is 0 on the images on which all members abstain; they do not count.
         middles = (ordinary.shape[1] - 1 + (ordinary == 0).sum(axis=1)) // 2
         deviations = ordinary[np.arange(len(ordinary)), middles] / NormalDist().inv_cdf(0.75)
@@ -203,17 +254,6 @@ def _impute_abstentions(deviations: Floats, has_voted: Mask, group_size: int) ->
     abstentions there would widen the spread of the other sites, and hide the group's separation.
     An image with at most 2 * `group_size` votes is unchanged, because a group can be its majority.
     """
-    if has_voted.all():
-        return deviations
-    imputed = np.empty_like(deviations)
-    for start in range(0, len(deviations), IMPUTATION_BATCH_SIZE):
-        rows = slice(start, start + IMPUTATION_BATCH_SIZE)
-        imputed[rows] = _impute_batch(deviations[rows], has_voted[rows], group_size)
-    return imputed
-
-
-def _impute_batch(deviations: Floats, has_voted: Mask, group_size: int) -> Floats:
-    """Its temporary arrays take about eight times the memory of `deviations`."""
     vote_counts = has_voted.sum(axis=1, keepdims=True)
     ordered = np.sort(np.where(has_voted, deviations, np.nan), axis=1)
     indices = np.arange(ordered.shape[1]) + vote_counts // 2
@@ -237,6 +277,6 @@ def _estimate_deviations(values: Floats) -> Floats:
     return np.asarray(sizes / NormalDist().inv_cdf((1 + ORDINARY_QUANTILE) / 2))
 
 
-def _limit_norms(vectors: Floats, max_norm: float) -> Floats:
-    """Shorten long columns, but lengthen none: few sites may have voted on an image."""
-    return np.asarray(vectors / np.maximum(np.sqrt(sum_squares(vectors)) / max_norm, 1))
+def _compute_divisors(norms: Floats, max_norm: float) -> Floats:
+    """They shorten long columns, but lengthen none: few sites may have voted on an image."""
+    return np.asarray(np.maximum(norms / max_norm, 1))

@@ -11,6 +11,7 @@ from petrel.aggregation._scan_patterns import fill_patterns_or_scores, fill_sele
 from petrel.aggregation.clipped_sums import VARIANTS
 from petrel.aggregation.collusion_scan.model import EXTREME_GROUP_COUNT, ScanModel
 from petrel.aggregation.levels import Floats
+from petrel.aggregation.threads import list_blocks, map_blocks
 from petrel.protocol.codes import Codes
 
 CRITERION_COUNT = 4
@@ -21,6 +22,9 @@ MAX_SELECTION_BYTES = 24_000_000
 """Up to 6,000 sites, it does not shorten a selection."""
 MAX_SEARCHED_VOTE_COUNT = 8_000_000
 """The search keeps several floats per vote."""
+SCORED_BLOCK_IMAGE_COUNT = 256
+MAX_PART_COUNT = 32
+"""Each unmerged part may keep a file descriptor open."""
 MAX_SKEW_DEVIATIONS = 2.5
 """A few extreme votes on many other images must not displace the attacked ones."""
 
@@ -74,14 +78,19 @@ def select_votes(parts: Sequence[Selection], images: NDArray[np.intp]) -> Codes:
     return votes
 
 
-def shorten_selection(model: ScanModel, selection: Selection) -> Selection:
+def shorten_selection(model: ScanModel, selection: Selection, thread_count: int) -> Selection:
     """Keep the images that the search has memory for, by the scores of a `model` of all sites.
 
     A group moves those scores further, relative to chance, than it moves the panel's.
     """
     if selection.votes.size <= MAX_SEARCHED_VOTE_COUNT:
         return selection
-    scores, _ = score_images(model, selection.votes.T)
+
+    def score_block(images: slice) -> Floats:
+        return score_images(model, selection.votes[images].T)[0]
+
+    blocks = list_blocks(len(selection.votes), SCORED_BLOCK_IMAGE_COUNT)
+    scores = np.hstack(map_blocks(score_block, blocks, thread_count))
     kept = find_best_images(scores, MAX_SEARCHED_VOTE_COUNT // len(model.rows))
     return Selection(selection.image_indices[kept], scores[:, kept], selection.votes[kept])
 
@@ -101,7 +110,8 @@ def find_best_images(scores: Floats, max_count: int) -> NDArray[np.intp]:
 def add_selection(parts: Sequence[Selection], added: Selection) -> list[Selection]:
     """Return parts with the same merge. They are merged only when large, as that copies them."""
     parts, max_count = [*parts, added], 1.5 * get_max_image_count(added.votes.shape[1])
-    return [merge_selections(parts)] if sum(len(p.votes) for p in parts) > max_count else parts
+    is_large = len(parts) > MAX_PART_COUNT or sum(len(p.votes) for p in parts) > max_count
+    return [merge_selections(parts)] if is_large else parts
 
 
 def get_max_image_count(site_count: int, share: float = 1) -> int:

@@ -38,6 +38,7 @@ class SearchJob(Struct, frozen=True):
     key: ScanKey
     finding_index: int
     shards_by_node: dict[int, frozenset[int]]
+    thread_count: int
 
 
 class SelectionRequest(Struct, frozen=True):

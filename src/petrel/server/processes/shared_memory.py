@@ -4,6 +4,7 @@ The memory has no name in any file system, and the kernel frees it with its last
 """
 
 import ctypes
+import mmap
 import os
 import pickle
 import uuid
@@ -49,6 +50,11 @@ class SharedMemory:
             for offset, buffer in parts:
                 if os.preadv(self._descriptor.fileno(), [buffer], offset) < len(buffer):
                     raise OSError("short read")
+
+    def map_bytes(self) -> memoryview:
+        """Return a read-only view, which keeps a descriptor open. It pays if few pages are read."""
+        with _translate_errors():
+            return memoryview(mmap.mmap(self._descriptor.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 class SharedValue(Generic[Value]):

@@ -1,6 +1,5 @@
 """A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
-import asyncio
 from collections.abc import Callable
 from datetime import datetime
 
@@ -12,6 +11,7 @@ from petrel.aggregation import SiteStatistics
 from petrel.aggregation.collusion_scan.first_releases import select_candidate_cells
 from petrel.aggregation.collusion_scan.scan import get_max_limited_counts
 from petrel.aggregation.inputs import ALGORITHM_VERSION
+from petrel.aggregation.levels import Mask
 from petrel.aggregation.state import State, select_least_released_cells
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
@@ -31,7 +31,7 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.part_rows import select_part_rows
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.rpc.peers import Peers
-from petrel.rpc.tasks import FanOut
+from petrel.rpc.tasks import FanOut, spawn_task
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu
@@ -127,25 +127,18 @@ class Publisher:
         early_copies = self._statistics.request_early_copies(
             list_expected_sources(workspace, parent_version, self._peers.list_fit_nodes())
         )
-        (sources, analyses), least_released = await asyncio.gather(
-            self._collect_analyses(workspace, parent_version, {}),
-            self._select_least_released_cells(workspace, parent_version),
-        )
+        least_released = spawn_task(self._select_least_released_cells(workspace, parent_version))
+        sources, analyses = await self._collect_analyses(workspace, parent_version, {})
         timer.end_stage("statistics")
         statistics, sha256, acknowledgements = await self._statistics.distribute_statistics(
             workspace, sources, analyses, early_copies
         )
         timer.end_stage("statistics_distribution")
         key = BuildKey(number, parent_version, sha256, ALGORITHM_VERSION)
-        findings = await self._list_first_release_findings(
-            workspace, key, statistics, least_released
+        limited_sites, scan = await self._scan_first_releases(
+            workspace, key, statistics, await least_released, timer
         )
-        timer.end_stage("first_releases")
-        scan = None
-        if findings and is_scan_pending(self._store.snapshot, number):
-            limited_sites, scan = await self._scanner.scan_closed_round(
-                workspace.closed.round, sha256, findings
-            )
+        if scan is not None:
             timer.end_stage("scan")
             if any(limited_sites.values()):
                 sources, analyses = await self._collect_analyses(
@@ -190,18 +183,47 @@ class Publisher:
         cells = await run_on_cpu(select_part_rows, workspace.plan.part, parent.cells)
         return await run_on_cpu(select_least_released_cells, cells, geometry.shard_image_count)
 
-    async def _list_first_release_findings(
+    async def _scan_first_releases(
         self,
         workspace: RoundWorkspace,
         key: BuildKey,
         statistics: SiteStatistics,
         least_released: State,
-    ) -> frozenset[int]:
-        """Return the findings that can be scanned, and that have a first release in any shard."""
-        inputs = workspace.closed.inputs
+        timer: StageTimer,
+    ) -> tuple[dict[int, tuple[int, ...]], records.FirstReleaseScan | None]:
+        """Scan the findings that have a first release; see `ScanCoordinator.scan_closed_round`.
+
+        Without a parent, that is normally every candidate, so their scan starts during the check.
+        """
+        inputs, round_ = workspace.closed.inputs, workspace.closed.round
         is_candidate = select_candidate_cells(inputs, statistics, least_released)
-        findings = frozenset(np.flatnonzero(is_candidate.any(axis=0)).tolist())
-        findings &= get_max_limited_counts(inputs, statistics).keys() if findings else set()
+        candidates = frozenset(np.flatnonzero(is_candidate.any(axis=0)).tolist())
+        candidates &= get_max_limited_counts(inputs, statistics).keys() if candidates else set()
+
+        async def scan_findings(
+            findings: frozenset[int],
+        ) -> tuple[dict[int, tuple[int, ...]], records.FirstReleaseScan | None]:
+            if not (findings and is_scan_pending(self._store.snapshot, round_.number)):
+                return {}, None
+            return await self._scanner.scan_closed_round(round_, key.statistics_sha256, findings)
+
+        expected = frozenset() if key.parent_version else candidates
+        early_scan = spawn_task(scan_findings(expected))
+        try:
+            findings = await self._list_first_release_findings(
+                workspace, key, is_candidate, candidates
+            )
+            timer.end_stage("first_releases")
+            if findings == expected:
+                return await early_scan
+        finally:
+            early_scan.cancel()
+        return await scan_findings(findings)
+
+    async def _list_first_release_findings(
+        self, workspace: RoundWorkspace, key: BuildKey, is_candidate: Mask, findings: frozenset[int]
+    ) -> frozenset[int]:
+        """Return those of `findings` with a first release. `is_candidate` is [shard, finding]."""
         remaining = set(findings)
 
         def list_candidate_shards() -> list[int]:

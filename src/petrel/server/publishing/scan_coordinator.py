@@ -183,7 +183,9 @@ class ScanCoordinator:
             await asyncio.wait([scan, end], return_when=asyncio.FIRST_COMPLETED)
             if scan.done():
                 scan.result()
-                return progress.groups
+                return {
+                    index: progress.groups[index] for index in progress.groups.keys() & findings
+                }
             outcome, reason = "timed_out", f"no result in {TIMEOUT_SECONDS} s"
         except ApiError as error:
             outcome, reason = "failed", error.detail
@@ -236,6 +238,7 @@ class ScanCoordinator:
         fit_nodes = sorted(set(peers.list_fit_nodes()).intersection(nodes)) or nodes
         core_count = workspace.budget.core_count if self._load.is_scan_urgent else 1
         job_count = min(core_count, _count_fitting_searches(workspace))
+        thread_count = core_count // min(job_count, ceil(len(findings) / max(len(fit_nodes), 1)))
 
         async def fit_model(node_index: int, index: int) -> int:
             await peers.call(node_index, FIT_SCAN_MODEL, ScanJob(key, index))
@@ -243,7 +246,7 @@ class ScanCoordinator:
             return node_index
 
         async def search_groups(node_index: int, index: int) -> None:
-            job = SearchJob(key, index, shards_by_node)
+            job = SearchJob(key, index, shards_by_node, thread_count)
             outcome = await peers.call(node_index, SEARCH_GROUPS, job)
             if outcome.failed_node is not None:
                 progress.failed_nodes.add(outcome.failed_node)
@@ -253,7 +256,7 @@ class ScanCoordinator:
             progress.finished_job_count += 1
 
         timer = StageTimer()
-        model_nodes = await dispatch_findings(fit_nodes, workspace, findings, job_count, fit_model)
+        model_nodes = await dispatch_findings(fit_nodes, workspace, findings, core_count, fit_model)
         timer.end_stage("models")
         selection_job = SelectionJob(key, peers.node_index, model_nodes)
         shards_by_node = await self._select_images(workspace, selection_job, nodes, progress)

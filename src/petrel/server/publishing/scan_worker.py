@@ -3,7 +3,6 @@
 import asyncio
 import io
 from collections import ChainMap
-from collections.abc import Mapping
 from contextlib import AsyncExitStack
 from functools import partial
 from typing import Any, TypeVar
@@ -14,7 +13,6 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan import (
     FindingScan,
-    FoundGroup,
     ScanModel,
     Selection,
     plan_scans,
@@ -27,6 +25,7 @@ from petrel.aggregation.collusion_scan.selection import (
     select_votes,
 )
 from petrel.etcd.store import MetadataStore
+from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
@@ -53,6 +52,7 @@ from petrel.server.publishing.closed_round import (
     read_statistics_blob,
     require_algorithm_version,
 )
+from petrel.server.publishing.shared_selections import SharedSelections
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring
 
@@ -155,10 +155,16 @@ class ScanWorker:
             if finding not in workspace.found_groups:
                 scan = scans[index]
                 try:
-                    selection = await self._fetch_selection(job, len(scan.rows))
+                    selection, (model, votes) = await asyncio.gather(
+                        self._fetch_selection(job, len(scan.rows)),
+                        workspace.run_on_sample(index, _fit_search_model, scan),
+                    )
                 except _SelectionReadError as error:
                     return SearchOutcome(failed_node=error.args[0])
-                groups = await workspace.run_on_sample(index, _search_groups, scan, selection)
+                thread_count = min(job.thread_count, workspace.budget.core_count)
+                groups = await workspace.tiles.pool.run_job(
+                    scan.search_with_model, model, votes, selection, thread_count
+                )
                 workspace.found_groups[finding] = self._seal_value(job.key, groups)
             return SearchOutcome(workspace.found_groups[finding])
 
@@ -241,7 +247,8 @@ class ScanWorker:
     async def _scan_shard(self, progress: ScanProgress, shard_index: int) -> None:
         """Shards take turns until the scan is urgent."""
 
-        def merge_shard(added: Mapping[int, Selection]) -> dict[int, list[Selection]]:
+        def merge_shard(parts: list[SharedSelections]) -> dict[int, list[Selection]]:
+            added = ChainMap(*(part.map_selections() for part in parts))
             return {i: add_selection(progress.selections.get(i, []), added[i]) for i in added}
 
         async with AsyncExitStack() as stack:
@@ -253,7 +260,7 @@ class ScanWorker:
             images = workspace.plan.geometry.get_image_range(shard_index)
             parts = await workspace.run_on_tile(shard_index, _select_images, images, progress.steps)
         async with progress.merge_lock:
-            progress.selections = await run_on_cpu(merge_shard, ChainMap(*parts))
+            progress.selections = await run_on_cpu(merge_shard, parts)
             progress.shard_indices |= {shard_index}
 
 
@@ -266,18 +273,16 @@ def _select_images(
     findings: range,
     images: range,
     shared: SharedValue[dict[int, tuple[FindingScan, ScanModel]]],
-) -> dict[int, Selection]:
-    return {
-        index: scan.select_images(model, images, tile[:, findings.index(index)])
+) -> SharedSelections:
+    return SharedSelections(
+        (index, scan.select_images(model, images, tile[:, findings.index(index)]))
         for index, (scan, model) in shared.load_value().items()
         if index in findings
-    }
+    )
 
 
-def _search_groups(
-    sample: Rows, _: Rows, scan: FindingScan, selection: Selection
-) -> list[FoundGroup]:
-    return scan.search_groups(sample, selection)
+def _fit_search_model(sample: Rows, _: Rows, scan: FindingScan) -> tuple[ScanModel, Codes]:
+    return scan.fit_search_model(sample)
 
 
 def _encode_array(array: Any) -> bytes:
