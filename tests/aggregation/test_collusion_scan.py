@@ -337,3 +337,26 @@ def test_scan_estimates_the_number_of_attacked_images(period, expected):
     merged = merge_selections([scan.select_images(model, *shard) for shard in shards])
 
     assert scan.search_groups(sample, merged) == [(ANY, expected)]
+
+
+def test_search_does_not_depend_on_the_thread_count(monkeypatch):
+    monkeypatch.setattr(selection, "MAX_SEARCHED_VOTE_COUNT", 1000 * SITE_COUNT)
+    logits = attack_images(TARGETS)
+    logits[-20:, ::7] = np.nan
+    scan, sample, shards = plan_scan(logits)
+    model = scan.fit_panel_model(sample)
+    merged = merge_selections([scan.select_images(model, *shard) for shard in shards])
+
+    [group] = scan.search_groups(sample, merged)
+    assert sorted(group.site_indices) == list(range(BAD_COUNT))
+    assert scan.search_with_model(*scan.fit_search_model(sample), merged, 3) == [group]
+
+
+def test_many_small_selections_are_merged():
+    parts = []
+    for index in range(100):
+        scores, votes = np.full((4, 1), index, np.float32), np.zeros((1, 5), np.uint8)
+        added = selection.Selection(np.array([index]), scores, votes)
+        parts = selection.add_selection(parts, added)
+        assert len(parts) <= selection.MAX_PART_COUNT
+    assert merge_selections(parts).image_indices.tolist() == list(range(100))
