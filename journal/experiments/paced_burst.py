@@ -10,6 +10,7 @@ import math
 import multiprocessing
 import os
 import random
+import ssl
 import sys
 import tempfile
 import time
@@ -31,13 +32,22 @@ from petrel.protocol.upload_body import build_votes_body
 from petrel.simulation.local_cluster import LocalCluster
 
 sys.path.append(str(Path(__file__).parents[2] / "benchmarks"))
-from load_suite.links import create_socket_class
+from load_suite.links import Link
 
 SHAPE = (1_000_000, 30)
 SETTINGS = {"round.period_seconds": 0, "round.window_seconds": 86400}
 MBIT_S = [10] * 2 + [25] * 4 + [100] * 11 + [1000] * 3
 BODY = build_votes_body(np.random.default_rng(0).random(SHAPE[::-1], np.float32).astype(np.float16))
 SHA256 = hashlib.sha256(BODY).hexdigest()
+
+
+def create_socket_class(link: Link) -> type[ssl.SSLSocket]:
+    class PacedSocket(ssl.SSLSocket):
+        def sendall(self, data, flags=0):
+            link.wait_for_transfer(len(data))
+            super().sendall(data, flags)
+
+    return PacedSocket
 
 
 def upload_bodies(sites: list) -> tuple[list, Counter]:
@@ -57,7 +67,7 @@ def upload_bodies(sites: list) -> tuple[list, Counter]:
         transport = CountingTransport(
             credentials, retry_seconds=math.inf, state=StateDirectory(directory)
         )
-        transport.tls_context.sslsocket_class = create_socket_class(mbit_s * 125_000, 0.03)
+        transport.tls_context.sslsocket_class = create_socket_class(Link(mbit_s * 125_000))
         proxy_set_id = json.loads(transport.send_request("GET", "/v1/proxy-set").body)["id"]
         time.sleep(max(0, start_time - time.time()))
         record = UploadRecord("key", proxy_set_id, SHA256)

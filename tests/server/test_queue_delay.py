@@ -7,8 +7,9 @@ from unittest.mock import AsyncMock, Mock
 
 from petrel.server.listener.acceptor import Acceptor
 from petrel.server.listener.handshake_queue import HandshakeQueue
+from petrel.server.recent_maximum import RecentMaximum
 from petrel.server.scheduling.monitor import ScheduleMonitor
-from petrel.server.scheduling.reports import UNKNOWN_SECONDS, RecentMaximum
+from petrel.server.scheduling.reports import UNKNOWN_SECONDS
 from petrel.server.upload.messages import UploadActivity
 
 

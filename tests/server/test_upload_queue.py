@@ -1,19 +1,25 @@
 """The order in which an overloaded node admits uploads, and what it tells the other sites."""
 
 import asyncio
+import math
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from petrel import Client
 from petrel.client.network.endpoint import Endpoint
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import SLOW_NODE_HEADER
 from petrel.provisioning.node_processes import stop_node_processes
+from petrel.rpc.methods import NodeStatus
 from petrel.server.http import upload_queue
-from petrel.server.http.upload_queue import UploadQueue
+from petrel.server.http.upload_queue import UploadQueue, get_max_wait_seconds
+from petrel.server.upload import gateway
+from petrel.server.upload.messages import BodyDescription, UploadActivity
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import create_predictions, wait_until
 
@@ -89,6 +95,104 @@ async def test_position_outlasts_the_longest_pause_of_the_sdk(monkeypatch):
     assert refusal.value.response_headers["Retry-After"] == "20"
     now = 1.25 * 20 + 2
     assert await asyncio.wait_for(node.delays.get(), 60) > now - 0.1
+
+
+async def test_site_that_may_move_blocks_none_and_is_awaited_until_its_receipt(monkeypatch):
+    monkeypatch.setattr(upload_queue, "MAX_HOLD_SECONDS", 0)
+    monkeypatch.setattr(upload_queue, "RETURN_GRACE_SECONDS", 3600)
+    delays, receipts = asyncio.Queue(), set()
+    queue = UploadQueue(
+        1, lambda: 1, delays.put_nowait, lambda _: max_seconds, lambda name, _: name in receipts
+    )
+
+    async def get_refusal(site_name):
+        with pytest.raises(ApiError) as refusal:
+            await queue.admit_upload(site_name, may_defer=True)
+        return int(
+            refusal.value.detail.split()[0]
+        ), SLOW_NODE_HEADER in refusal.value.response_headers
+
+    max_seconds = 1.5
+    refusals = [await get_refusal(name) for name in ("first", "moving", "returning")]
+    assert refusals == [(0, False), (1, True), (1, True)]
+    max_seconds = math.inf
+    refusals = [await get_refusal(name) for name in ("last", "returning", "last")]
+    assert refusals == [(1, False), (1, False), (2, False)]
+
+    queue._count_uploads = lambda: 0
+    for name in ("first", "returning", "last"):
+        await queue.admit_upload(name, may_defer=True)
+    async with asyncio.timeout(60):
+        assert await delays.get() < await delays.get()
+        receipts.add("moving")
+        while queue._tickets:
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize(
+    ("fit_nodes", "queued_seconds", "expected_seconds"),
+    [
+        ([0, 1, 2, 3], 5, 10),
+        ([0, 1, 2, 3], 1, math.inf),
+        ([1, 2], 0, -math.inf),
+        ([0], 5, math.inf),
+    ],
+    ids=["fit", "early", "unfit", "alone"],
+)
+def test_wait_is_compared_with_the_median_of_the_fit_peers(
+    fit_nodes, queued_seconds, expected_seconds
+):
+    statuses = [NodeStatus(0, True, True, 1, upload_queue_seconds=s) for s in (99, 0, 8, 50)]
+    peers = SimpleNamespace(node_index=0, statuses=statuses, list_fit_nodes=lambda: fit_nodes)
+    assert get_max_wait_seconds(peers, queued_seconds) == expected_seconds
+
+
+@pytest.mark.parametrize(
+    ("mebibytes", "is_resumable", "waiting_count", "saved_weight", "expected_count"),
+    [
+        (0.01, True, 6, 0, 6),
+        (10, True, 6, 0, 60),
+        (10, True, 6, 20, 40),
+        (10, True, 6, 100, 6),
+        (10, True, 0, 0, 0),
+        (99, True, 6, 0, 96),
+        (10, False, 6, 0, 6),
+    ],
+)
+async def test_waiting_resumable_uploads_count_by_their_size(
+    monkeypatch, mebibytes, is_resumable, waiting_count, saved_weight, expected_count
+):
+    class Writer:
+        async def poll_sessions(self, *arguments):
+            return UploadActivity(waiting_count)
+
+    monkeypatch.setattr("petrel.server.upload.activity.MAX_ANSWER_SECONDS", 60)
+    monkeypatch.setattr("petrel.server.upload.activity.PEAK_SECONDS", 3600)
+    monkeypatch.setattr(gateway, "time", SimpleNamespace(monotonic=lambda: 0))
+    node, writer = gateway.Gateway(*[None] * 8), Writer()
+    body = BodyDescription("", int(mebibytes * 2**20), None, None, is_resumable)
+    for name in "abcdefgh":
+        node._attempts[name] = gateway.LocalAttempt(None, body, writer, None, name, -10)
+    node._saved_weights.add_weight(saved_weight, 0)
+    await node._activity.poll_writers([writer], [], 60)
+    assert node.count_admitted_uploads() == expected_count
+
+
+def test_sdk_leaves_a_full_node_for_an_idle_one(tmp_path):
+    (marker_path := tmp_path / "full").touch()
+    cluster = LocalCluster(tmp_path / "cluster", 3, 300, 2)
+    command = [sys.executable, "-c", NODE_THAT_IS_FULL_WHILE_A_FILE_EXISTS]
+    process = subprocess.Popen([*command, cluster.get_node_directory(0), marker_path])
+    try:
+        cluster.start_node(1)
+        cluster.start_node(2)
+        [credentials] = cluster.add_sites(["queued"])
+        credentials = replace(credentials, preferred_endpoint_index=0)
+        with Client(credentials, state_directory=tmp_path) as client:
+            assert client.upload_predictions(create_predictions((300, 2), 0)).round == 1
+    finally:
+        stop_node_processes([process])
+        cluster.stop()
 
 
 def test_sdk_sends_no_body_while_it_is_queued(tmp_path, monkeypatch):

@@ -78,6 +78,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     cpu: CpuSupply = CpuSupply()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
+    upload_queue_seconds: float = 0
+    """The estimated wait of a new upload for its admission."""
 
     @property
     def is_slow(self) -> bool:

@@ -67,6 +67,7 @@ class NodeHealth:
         get_peer_certificate_expiry: Callable[[], datetime],
         get_membership: Callable[[], Membership],
         count_waiting_uploads: Callable[[], int],
+        estimate_queue_seconds: Callable[[], float],
         join_cluster: Callable[[], Awaitable[None]],
         fitness: FitnessMonitor,
     ) -> None:
@@ -86,6 +87,7 @@ class NodeHealth:
         if reason := self._describe_expired_certificate():
             logger.error("peer certificate expired", reason=reason)
         self._count_waiting_uploads = count_waiting_uploads
+        self._estimate_queue_seconds = estimate_queue_seconds
         self._join_cluster = join_cluster
         self._quorum_error: str | None = "The node is starting."
         self._has_caught_up = False
@@ -212,6 +214,7 @@ class NodeHealth:
             has_slow_cpu=self.fitness.has_slow_cpu,
             reaches_majority=len(voters & self._peers.statuses.keys()) >= self._peers.quorum_size,
             link=self._peers.get_link_quality(),
+            upload_queue_seconds=self._estimate_queue_seconds(),
             cpu=self.fitness.cpu_meter.get_supply(),
         )
 

@@ -59,6 +59,10 @@ class ChunkSender:
                 self._sent_byte_count += len(block)
                 self._next_probe_at = max(self._next_probe_at, time.monotonic() + MIN_IDLE_SECONDS)
 
+    def delay_probe(self) -> None:
+        """Call it if the node has just been busy."""
+        self._next_probe_at = time.monotonic() + BUSY_PAUSE_SECONDS
+
     def stop_sending(self) -> None:
         """Keep a request that was given up from sharing the link with its replacement."""
         self._is_stopped = True
@@ -94,7 +98,7 @@ class ChunkSender:
             is_busy = error.code is not ErrorCode.UPLOAD_NOT_FOUND
         self.is_probe_unanswered = False
         if is_busy:
-            self._next_probe_at = time.monotonic() + BUSY_PAUSE_SECONDS
+            self.delay_probe()
         position = (self._sent_byte_count, offset)
         is_silent = position == self._last_position and not is_busy
         self._last_position = position

@@ -29,6 +29,9 @@ MAX_CHUNK_BYTES = 2**24
 FAST_CHUNK_SECONDS = 0.5
 """A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
 COMMIT_POLL_SECONDS = 0.2
+MIN_BUSY_SECONDS = 1.0
+MAX_MOVE_COUNT = 2
+"""From one node's queue to the end of another's."""
 FAILED_ATTEMPT_CODES = {
     ErrorCode.BODY_TOO_LARGE,
     ErrorCode.DIGEST_MISMATCH,
@@ -83,6 +86,9 @@ class UploadTransfer:
         self._on_progress = on_progress
         self._offset = 0
         self._deferral_count = 0
+        self._move_count = 0
+        self._last_wait_seconds = 0.0
+        """For how long the cluster delayed the previous request of this upload."""
         self._may_have_recovered_prefix = False
         self._max_chunk_size = MAX_CHUNK_BYTES
         self._failed_chunk: tuple[str | None, range] | None = None
@@ -102,11 +108,16 @@ class UploadTransfer:
         if self.record.round != round_number:
             self.update_record(round=round_number, upload_id=None)
         self._offset = 0
-        return self._transport.call_with_retries(
-            self._send_remainder, get_progress=lambda: self._offset + self._deferral_count
-        )
+        while True:
+            document = self._transport.call_with_retries(
+                self._send_remainder, get_progress=lambda: self._offset + self._deferral_count
+            )
+            if document is not None:
+                return document
+            self._move_count += 1
 
-    def _send_remainder(self, endpoint: Endpoint) -> bytes:
+    def _send_remainder(self, endpoint: Endpoint) -> bytes | None:
+        """Return None to leave the queue of a slow node. The transport then prefers another."""
         response = self._query_progress(endpoint)
         if (
             response
@@ -122,7 +133,8 @@ class UploadTransfer:
             if self._may_have_recovered_prefix:
                 # After the body's header, the node skips what the previous upload has stored.
                 chunk_size = MIN_CHUNK_BYTES
-            response = self._create_upload(endpoint)
+            if (response := self._create_upload(endpoint)) is None:
+                return None
             if response.status == 200:
                 return response.body
             self._gateway = endpoint
@@ -150,6 +162,7 @@ class UploadTransfer:
                 self._lost_chunk_count += 1
                 if self._lost_chunk_count > 1:  # One reset must not slow the rest of the upload.
                     self._reduce_chunk_size(chunk)
+        self._last_wait_seconds = progress.wait_seconds if progress.offset == 0 else 0
         while True:
             self.update_record(upload_id=progress.upload_id)
             self._offset = progress.offset
@@ -164,7 +177,7 @@ class UploadTransfer:
                 self._on_progress(self._body.size, self._body.size)
                 return response.body
             previous, progress = progress, response.decode(UploadProgress)
-            wait_seconds = progress.wait_seconds - previous.wait_seconds
+            self._last_wait_seconds = wait_seconds = progress.wait_seconds - previous.wait_seconds
             is_fast = time.monotonic() - started_at - wait_seconds < FAST_CHUNK_SECONDS
             chunk_size = max(INITIAL_CHUNK_BYTES, 4 * chunk_size if is_fast else chunk_size)
 
@@ -185,7 +198,7 @@ class UploadTransfer:
                 return None
             raise
 
-    def _create_upload(self, endpoint: Endpoint) -> Response:
+    def _create_upload(self, endpoint: Endpoint) -> Response | None:
         digest = base64.b64encode(bytes.fromhex(self.record.sha256)).decode()
         headers = {
             messages.IDEMPOTENCY_KEY_HEADER: self.record.idempotency_key,
@@ -207,6 +220,8 @@ class UploadTransfer:
                 # The site has a position in this node's queue, so this is no failure of the node.
                 if error.code is not ErrorCode.UPLOAD_QUEUED or time.monotonic() > timeout_at:
                     raise
+                if self._move_count < MAX_MOVE_COUNT and self._transport.find_substitute(endpoint):
+                    return None
                 self._deferral_count += 1
                 time.sleep(error.retry_after_seconds * random.uniform(1, 1.25))
 
@@ -217,6 +232,8 @@ class UploadTransfer:
             (other for other in self._transport.endpoints if other is not endpoint), None
         )
         sender = ChunkSender(endpoint, fallback, self._get_upload_path(), self._body, chunk)
+        if self._last_wait_seconds > MIN_BUSY_SECONDS:
+            sender.delay_probe()
         headers = {
             messages.UPLOAD_OFFSET_HEADER: str(self._offset),
             "Content-Type": "application/octet-stream",

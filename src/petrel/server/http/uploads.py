@@ -30,6 +30,7 @@ from petrel.server.proxy_sets import ProxySets
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.messages import BodyDescription
 from petrel.server.upload.resumption import ResumeRouter
+from petrel.server.upload.weights import get_upload_weight
 from petrel.storage.encryption import Keyring
 
 RoundNumber = Annotated[int, Meta(ge=1), "The round number, from 1."]
@@ -246,7 +247,9 @@ class UploadHandlers:
             caller.name, caller.token_sha256, round_number, key, key_digests, number
         )
         user_agent = request.headers.get("User-Agent", "")
-        queue_seconds = await self.queue.admit_upload(caller.name, may_defer)
+        queue_seconds = await self.queue.admit_upload(
+            caller.name, may_defer, get_upload_weight(body), round_number
+        )
         queue_seconds += exchange.head.queue_seconds
         upgrade_cause = None if scored_set_id else self._find_upgrade_cause(user_agent, body)
         return await self.gateway.start_upload(

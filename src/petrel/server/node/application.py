@@ -44,7 +44,7 @@ from petrel.server.http.site_reports import SiteReportHandlers
 from petrel.server.http.task_routes import TaskRoutes
 from petrel.server.http.teacher_reader import TeacherReader
 from petrel.server.http.teachers import TeacherHandlers
-from petrel.server.http.upload_queue import UploadQueue, get_upload_limit
+from petrel.server.http.upload_queue import UploadQueue, get_max_wait_seconds, get_upload_limit
 from petrel.server.http.uploads import UploadHandlers
 from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.node_reports import NodeReporter
@@ -159,11 +159,7 @@ def _create_handlers(
             services.uploads.resume_router,
             keyring,
             proxy_sets,
-            UploadQueue(
-                get_upload_limit(services.core.budget.byte_worker_count),
-                services.uploads.gateway.count_admitted_uploads,
-                services.schedule_monitor.record_upload_delay,
-            ),
+            _create_upload_queue(services),
         ),
         SiteReportHandlers(store, services.catalog.receipts, services.publishing.upload_checker),
         create_seen_version_handlers(services),
@@ -220,3 +216,16 @@ def create_seen_version_handlers(services: TaskServices) -> SeenVersionHandlers:
         services.catalog.planner.rule,
         services.schedule_monitor.fetch_fork_time,
     )
+
+
+def _create_upload_queue(services: TaskServices) -> UploadQueue:
+    core, gateway = services.core, services.uploads.gateway
+    queue = UploadQueue(
+        get_upload_limit(core.budget.byte_worker_count),
+        gateway.count_admitted_uploads,
+        services.schedule_monitor.record_upload_delay,
+        partial(get_max_wait_seconds, core.peers),
+        gateway.is_upload_finished,
+    )
+    core.gateways.add_queue(queue.estimate_queue_seconds)
+    return queue

@@ -17,11 +17,11 @@ from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server.loops import sleep_until_tick
 from petrel.server.methods.nodes import GET_SCHEDULE_REPORT, ScheduleReport
+from petrel.server.recent_maximum import RecentMaximum
 from petrel.server.scheduling.reports import (
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
     ReceivedReport,
-    RecentMaximum,
     ServiceHistory,
     merge_reports,
     select_clock_offset,

@@ -72,6 +72,7 @@ class Services(TaskServices):
             directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH).get_expiry,
             core.get_membership,
             core.gateways.count_waiting_uploads,
+            core.gateways.estimate_queue_seconds,
             self._join_cluster,
             FitnessMonitor(peers, core.supervisor, cpu_meter),
         )

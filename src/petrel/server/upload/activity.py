@@ -7,12 +7,14 @@ from collections.abc import Awaitable, Callable, Collection
 
 from petrel.rpc.tasks import spawn_task
 from petrel.server.processes.channel import WorkerLostError
+from petrel.server.recent_maximum import RecentMaximum
 from petrel.server.upload.messages import UploadActivity
 from petrel.server.upload.writer import AttemptWriter
 
 # After a slower answer, an event loop limits the uploads, and their sessions cannot measure that.
 MAX_ANSWER_SECONDS = 0.1
 OVERLOAD_SECONDS = 1.0
+PEAK_SECONDS = 1.0
 
 
 class ActivityMonitor:
@@ -25,6 +27,8 @@ class ActivityMonitor:
         self._report_loss = report_loss
         self._activities: dict[AttemptWriter, UploadActivity] = {}
         self._overloaded_until = 0.0
+        self.peak_waiting_count = RecentMaximum(PEAK_SECONDS)
+        """One poll may miss the uploads that wait in their sockets. Infinite after a late one."""
 
     @property
     def waiting_count(self) -> int:
@@ -54,6 +58,8 @@ class ActivityMonitor:
         _, late_polls = await asyncio.wait(polls, timeout=MAX_ANSWER_SECONDS)
         if late_polls:
             self._overloaded_until = time.monotonic() + OVERLOAD_SECONDS
+        count = math.inf if late_polls else self.waiting_count
+        self.peak_waiting_count.add_value(count, time.monotonic())
         activities = self._activities.values()
         waits = [a.max_wait_seconds for a in activities if a.max_wait_seconds is not None]
         waits += registration_seconds

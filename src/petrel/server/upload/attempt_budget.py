@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Table
+from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
 from petrel.metadata.rounds.attempts import UploadRequest
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
@@ -61,16 +61,19 @@ class AttemptBudget:
         self._shared_cells = TokenBucket(SHARED_BURST_CELLS, SHARED_CELLS_PER_SECOND)
         self._round_number = 0
         self._histories = defaultdict[str, _History](_History)
+        self._recorded_snapshot = Snapshot()
+        self._recorded_gateways: list[int] = []
 
     async def record_attempts(self) -> None:
         """Record the attempts of other gateways, which the mirror holds only while they live."""
         table, gateways = self._select_attempts(), self._peers.list_operational_nodes()
-        for site_name, live_attempts in self._store.snapshot.get_all(table).items():
-            history = self._histories[site_name]
-            history.attempt_ids.update(attempt.id for attempt in live_attempts)
-            history.exempt_ids.update(
-                a.id for a in live_attempts if a.gateway_index not in gateways
-            )
+        previous = self._recorded_snapshot if gateways == self._recorded_gateways else Snapshot()
+        self._recorded_snapshot, self._recorded_gateways = self._store.snapshot, gateways
+        for site_name, live_attempts in self._store.snapshot.get_changes(table, previous).items():
+            for attempt in live_attempts or []:
+                self._histories[site_name].attempt_ids.add(attempt.id)
+                if attempt.gateway_index not in gateways:
+                    self._histories[site_name].exempt_ids.add(attempt.id)
 
     def charge_start(self, request: UploadRequest) -> None:
         """Apply `limits.attempts_per_minute` on this node. Raises RATE_LIMITED."""

@@ -51,6 +51,7 @@ from petrel.server.upload.messages import AttemptPlan, BodyDescription, StorageP
 from petrel.server.upload.prefix_recovery import read_slices
 from petrel.server.upload.saving import UploadSaver
 from petrel.server.upload.session import create_missing_upload_error
+from petrel.server.upload.weights import SavedWeights, get_upload_weight
 from petrel.server.upload.writer import AttemptWriter
 from petrel.storage.encryption import Keyring
 
@@ -122,6 +123,7 @@ class Gateway:
         """It tells this process's attempts from those of other tasks and of earlier processes."""
         self._lost_attempts = LostAttempts()
         self._has_loaded_retries = False
+        self._saved_weights = SavedWeights()
         self.is_stopping = False
         """The attempts that a stop ends must stay live, so that the close waits for their sites."""
         self._activity = ActivityMonitor(self._id_prefix, self._end_attempts_of)
@@ -131,14 +133,27 @@ class Gateway:
     def has_attempts(self) -> bool:
         return bool(self._attempts)
 
-    def count_admitted_uploads(self) -> int:
+    def count_admitted_uploads(self) -> float:
         """Count the attempts that wait for the cluster, or may soon; not those of slow senders."""
-        min_started_at = time.monotonic() - NEW_ATTEMPT_SECONDS
-        count = sum(
-            attempt.started_at > min_started_at or isinstance(attempt.state, (Registering, Saving))
-            for attempt in self._attempts.values()
+        now, attempts = time.monotonic(), self._attempts.values()
+        unsent = [attempt for attempt in attempts if not isinstance(attempt.state, Saving)]
+        new_count = sum(
+            attempt.started_at > now - NEW_ATTEMPT_SECONDS or isinstance(attempt.state, Registering)
+            for attempt in unsent
         )
-        return min(len(self._attempts), count + self.count_waiting_uploads())
+        count = min(len(unsent), new_count + self.count_waiting_uploads())
+        peak_count = min(len(unsent), new_count + self._activity.peak_waiting_count.get_value(now))
+        mean_weight = sum(get_upload_weight(a.body) for a in unsent) / max(1, len(unsent))
+        return max(
+            count + len(attempts) - len(unsent),
+            peak_count * mean_weight - self._saved_weights.get_recent_weight(now),
+        )
+
+    def is_upload_finished(self, site_name: str, round_number: int) -> bool:
+        """Whether any node has saved the site's upload, or a later round has opened."""
+        snapshot = self._store.snapshot
+        revision = snapshot.get_revision(records.UPLOADS.select_round(round_number), site_name)
+        return revision > 0 or round_number < get_newest_round(snapshot).number
 
     def has_attempt(self, attempt_id: str) -> bool:
         return attempt_id in self._attempts
@@ -265,6 +280,7 @@ class Gateway:
                 outcome = await self._saver.resolve_aborted_attempt(request)
         if isinstance(outcome, AlreadySaved):
             return await self._saver.read_original_receipt(request, outcome, sha256), True
+        self._saved_weights.add_weight(get_upload_weight(attempt.body), time.monotonic())
         with bind_task_name(self._store.task):
             logger.info("upload saved", site=request.site_name, round=request.round_number)
         return outcome, False

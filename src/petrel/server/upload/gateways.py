@@ -1,5 +1,7 @@
 """The gateways of all tasks, as byte workers and peers see them: by attempt ID."""
 
+from collections.abc import Callable
+
 from petrel.protocol.errors import ErrorCode
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.writer import AttemptWriter
@@ -8,9 +10,16 @@ from petrel.server.upload.writer import AttemptWriter
 class Gateways:
     def __init__(self) -> None:
         self._gateways: list[Gateway] = []
+        self._queue_estimators: list[Callable[[], float]] = []
 
     def add_gateway(self, gateway: Gateway) -> None:
         self._gateways.append(gateway)
+
+    def add_queue(self, estimate_seconds: Callable[[], float]) -> None:
+        self._queue_estimators.append(estimate_seconds)
+
+    def estimate_queue_seconds(self) -> float:
+        return max((estimate_seconds() for estimate_seconds in self._queue_estimators), default=0)
 
     def count_waiting_uploads(self) -> int:
         """Each gateway's count includes the other tasks' uploads at the same workers."""
