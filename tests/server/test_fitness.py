@@ -34,7 +34,7 @@ import sys
 from petrel.server.cpu_meter import CpuMeter, CpuUsage
 def record_sample(meter, now):
     is_slow = any(argument.endswith("node-0") for argument in sys.argv)
-    meter.usage, meter._pool_id = CpuUsage(0.1 if is_slow else 1), int(is_slow)
+    meter.usage, meter._pool_id = CpuUsage(0.1 if is_slow else meter.core_count), int(is_slow)
 CpuMeter.record_sample = record_sample
 """
 

@@ -83,7 +83,7 @@ def test_quota_or_affinity_separates_a_node_from_those_on_its_machine(monkeypatc
 
 def create_peer_statuses(count, cores=6.0, first_index=1, **fields):
     indices = range(first_index, first_index + count)
-    return [create_status(i, cpu=CpuSupply(cores, i), **fields) for i in indices]
+    return [create_status(i, cpu=CpuSupply(cores, i, 8), **fields) for i in indices]
 
 
 def list_verdicts(detector, times, usage, peers=None, is_round_active=True, voter_count=27):
@@ -128,6 +128,10 @@ def test_smaller_machine_is_slow_only_while_it_needs_more_cores():
 )
 def test_node_is_not_slow_unless_a_quorum_could_relieve_it(peers):
     assert not any(list_verdicts(SlowCpuDetector(0, 8), range(30), LOADED, peers))
+
+
+def test_larger_machine_is_slow_if_it_gets_less_than_the_smaller_ones():
+    assert list_verdicts(SlowCpuDetector(0, 64), [0, 1], LOADED) == [False, True]
 
 
 def test_least_busy_node_is_not_slow_if_competitors_fill_every_machine():

@@ -50,6 +50,7 @@ class CpuSupply(NamedTuple):
 
     available_cores: float = 0
     pool_id: int = 0
+    core_count: int = 0
 
 
 class NodeStatus(Struct, frozen=True, array_like=True):

@@ -71,7 +71,7 @@ class CpuMeter:
         """By ID, each with its CPU time at the last sample."""
 
     def get_supply(self) -> CpuSupply:
-        return CpuSupply(self.usage.available_cores, self._pool_id)
+        return CpuSupply(self.usage.available_cores, self._pool_id, self.core_count)
 
     def record_sample(self, now: float) -> None:
         """Update `usage` to that of the last WINDOW_SECONDS. Raises OSError."""

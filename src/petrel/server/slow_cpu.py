@@ -13,7 +13,7 @@ MIN_SLOWDOWN_FACTOR = 2
 MIN_LOADED_FRACTION = 0.5
 """Of the available cores. A node that uses this much during a round is short of them."""
 MIN_PEER_FRACTION = 0.25
-"""Of this node's cores. If competitors leave no node an idle core, the figures show only demand."""
+"""Of a peer's cores. If competitors leave no node an idle core, the figures show only demand."""
 LOADED_CONFIRMATION_SECONDS = 1.0
 IDLE_CONFIRMATION_SECONDS = 4.0
 MIN_HOLD_SECONDS = 60
@@ -52,13 +52,16 @@ class SlowCpuDetector:
         quorum_size, available = voter_count // 2 + 1, usage.available_cores
         fit_peers = [status for status in peers if status.is_fit]
         # Nodes that draw on the same CPUs cannot relieve each other.
-        cores = sorted(s.cpu.available_cores for s in fit_peers if s.cpu.pool_id != pool_id)
+        cores = sorted(
+            cpu.available_cores
+            for cpu in (status.cpu for status in fit_peers)
+            if cpu.pool_id != pool_id and cpu.available_cores >= MIN_PEER_FRACTION * cpu.core_count
+        )
         self.peer_cores = cores[-quorum_size] if len(cores) >= quorum_size else 0
         is_loaded = is_round_active and usage.used_cores >= MIN_LOADED_FRACTION * available
         # A smaller machine that has its own cores is slow only once it needs more.
         is_short = is_loaded or MIN_SLOWDOWN_FACTOR * available < self._core_count
         is_short &= MIN_SLOWDOWN_FACTOR * available < self.peer_cores
-        is_short &= self.peer_cores >= MIN_PEER_FRACTION * self._core_count
         self._short_since = min(self._short_since, now) if is_short else math.inf
         delay_seconds = LOADED_CONFIRMATION_SECONDS if is_loaded else IDLE_CONFIRMATION_SECONDS
         if is_confirmed := now >= self._short_since + delay_seconds:
