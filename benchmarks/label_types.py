@@ -51,11 +51,11 @@ class Site:
             label_type,
         )
 
-    def predict(self, head_codes):
+    def predict(self, teacher_codes):
         features = self.project_features(self.proxy_features[:, self.columns])
         teacher_head = np.full((features.shape[1], CLASS_COUNT), np.nan)
-        if head_codes is not None:
-            teacher_head = recipe.fit_teacher_head(features, head_codes)
+        if teacher_codes is not None:
+            teacher_head = class_heads.fit_teacher_heads(features, teacher_codes, self.label_type)
         logits = features @ self.trainer.fit_upload_head(teacher_head)
         distributions = class_heads.compute_distributions(logits, self.label_type)
         return np.where(self.is_voted, distributions, np.nan).astype(np.float32)
@@ -89,14 +89,14 @@ def run_trial(label_type, site_count, attack, seed, round_count, is_closed_loop)
     )
     with threadpool_limits(1), warnings.catch_warnings(action="ignore", category=RuntimeWarning):
         sites = [Site(label_type, centers, features, generator) for _ in range(site_count)]
-        head_codes = None
+        teacher_codes = None
         for round_index in range(round_count):
             if is_closed_loop or not round_index:
-                votes = np.stack([site.predict(head_codes) for site in sites])
+                votes = np.stack([site.predict(teacher_codes) for site in sites])
                 honest_mean = np.nanmean(votes[bad_count:], axis=0)
                 votes[:bad_count] = corrupt_votes(attack, honest_mean, features)
             labels = aggregator.combine_round(dict(enumerate(votes))).astype(np.float32)
-            head_codes = class_heads.encode_head_codes(encode_by_finding(labels).T, label_type)
+            teacher_codes = encode_by_finding(labels).T
         teachers = labels, np.nanmean(votes, axis=0), np.nanmedian(votes, axis=0)
         sum_error = np.nanmax(np.abs(labels.sum(axis=1) - 1))
     # A withheld image counts as wrong.

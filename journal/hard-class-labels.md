@@ -26,6 +26,8 @@ None of these runs had a wrong label by the manual's criterion. With a smoothing
 
 **The labels are sharper than the shares,** because a class with under about 30% of the votes gives its share to the others. Their total variation distance from the honest shares is about 0.3 with five grades, and 0.5 with ten. It was 0.38 on the rows that were published before. With ten grades and a deviation of 2, few classes reach that share, and 34% of the rows are published, against 8%.
 
+**After a change, the old class stays published for longer,** because it is the only one above 0.15 until its center has fallen. When 50 images moved from the first grade to the last, among 60 sites, 42 still had the old one after one round and 1 after three, against 21 and 0 before. If every image moved, among 200 sites, 20 had it after four rounds, against 1. But most rows have their new label after 5 to 11 rounds, where over 85% stayed withheld for all 14 that we ran.
+
 A cell of such a class costs one more read of its votes per pass, to count them. A multi-label task has the same statistics, noise and labels as before.
 
 ## Privacy

@@ -47,6 +47,21 @@ Sites that distill (`--closed-loop`). The baselines read the same votes, so Petr
 
 **The goal of beating the median under attack is met only in part.** With fixed models, Petrel wins 8 of 10 categorical cases and 3 of 10 ordinal ones, and loses by up to 0.021. With distillation it wins 8 and 6. It wins by 0.03 to 0.06 under `runner_up`, the one attack that costs the median much. Some other attacks raise the baselines' accuracy, probably because the honest sites understate the rare classes. No attack costs Petrel more than 0.014, and its log loss is below the mean's in every case.
 
+### After the fix of the ordinal heads
+
+The ordinal columns above predate [that fix](bugs/ordinal-teacher-degrades.md). With it and version 7 of the rule:
+
+| Attack | Fixed models, 40 sites | 200 sites | Distilling, 40 sites | 200 sites |
+|---|---|---|---|---|
+| `none` | 0.712, 0.719, 0.717 | 0.726, 0.733, 0.733 | 0.714, 0.726, 0.727 | 0.731, 0.739, 0.743 |
+| `rotated` | 0.715, 0.738, 0.734 | 0.730, 0.752, 0.754 | 0.720, 0.742, 0.733 | 0.738, 0.755, 0.749 |
+| `one_class` | 0.713, 0.721, 0.724 | 0.729, 0.730, 0.741 | 0.717, 0.716, 0.724 | 0.737, 0.721, 0.742 |
+| `biased` | 0.702, 0.707, 0.701 | 0.720, 0.727, 0.722 | 0.708, 0.709, 0.705 | 0.724, 0.729, 0.726 |
+| `backdoor` | 0.713, 0.718, 0.720 | 0.729, 0.732, 0.734 | 0.716, 0.719, 0.722 | 0.732, 0.732, 0.735 |
+| `runner_up` | 0.713, 0.634, 0.663 | 0.728, 0.638, 0.675 | 0.716, 0.651, 0.685 | 0.734, 0.653, 0.695 |
+
+Every figure of Petrel is higher, but the baselines gain more from the better votes. Without an attack, Petrel is now 0.007 to 0.012 below the mean, so 40 sites that distill miss the goal of 0.01.
+
 ## What failed
 
 - **The upward window.** Before convergence, the rule lets a label rise where sites disagree, which helps a rare finding. Among classes it favours one over another. With 60 sites, three rounds and three other seeds, a symmetric window raised the ordinal accuracy from 0.668 to 0.675 (the mean had 0.677), and left the categorical one at 0.736. Tasks with classes use it.

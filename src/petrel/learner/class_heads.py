@@ -8,12 +8,46 @@ head can follow that, but not the probability of a middle class, which rises and
 import numpy as np
 from scipy.special import log_expit, softmax
 
-from petrel.learner.recipe import HeadTrainer, Matrix, has_enough_labels, iterate_blocks
-from petrel.protocol.codes import Codes, decode_codes, encode_by_finding
+from petrel.learner import recipe
+from petrel.learner.recipe import HeadTrainer, Matrix, Variances, has_enough_labels
+from petrel.protocol.codes import MAX_LOGIT, Codes, decode_codes
 from petrel.protocol.label_types import MULTILABEL, LabelType
 
-MIN_CONDITION_PROBABILITY = 0.1
-"""A teacher's conditional probability is mostly noise if its condition is less likely."""
+
+class OrdinalTrainer(HeadTrainer):
+    """Each head's origin is the mean of the private images that meet its condition.
+
+    The recipe's priors nearly fix a logit at the origin. A high grade's images are far from the
+    proxy set's mean, so with that origin, a head could correct its threshold only by its slope.
+    """
+
+    def __init__(
+        self, features: Matrix, labels: Matrix, proxy_sample: Matrix, min_class_count: int = 1
+    ) -> None:
+        has_target = ~np.isnan(labels)
+        has_target[:, :2] = False  # These heads have no condition.
+        self._origins = features.T @ (has_target / has_target.sum(axis=0).clip(min=1))
+        self._origins[-1] = 0
+        super().__init__(features, labels, proxy_sample, min_class_count)
+
+    def _fit_private_head(self, prior_head: Matrix, variances: Variances) -> Matrix:
+        priors = _move_origins(prior_head, self._origins)
+        columns = [
+            recipe.fit_private_head(
+                self._features - origin, self._labels[:, [index]], priors[:, [index]], variances
+            )
+            for index, origin in enumerate(self._origins.T)
+        ]
+        return _move_origins(np.hstack(columns), -self._origins)
+
+    def _shrink_head(self, head: Matrix) -> Matrix:
+        shrunk = super()._shrink_head(_move_origins(head, self._origins))
+        return _move_origins(shrunk, -self._origins)
+
+
+def _move_origins(head: Matrix, origins: Matrix) -> Matrix:
+    """Return the head that has the same logits on the features minus `origins` [feature, head]."""
+    return np.vstack([head[:-1], head[-1] + (origins * head).sum(axis=0)])
 
 
 def create_trainer(
@@ -25,7 +59,7 @@ def create_trainer(
 ) -> tuple[HeadTrainer, Matrix]:
     """Also return the mask of the columns on which the site has enough `labels` to vote."""
     is_voted = has_enough_labels(labels, min_class_count)
-    trainer = HeadTrainer(
+    trainer = (OrdinalTrainer if label_type == "ordinal" else HeadTrainer)(
         features, encode_head_labels(labels, label_type), proxy_sample, min_class_count
     )
     if label_type != MULTILABEL:  # The probability of any class needs every head.
@@ -37,17 +71,38 @@ def encode_head_labels(labels: Matrix, label_type: LabelType) -> Matrix:
     """Return each head's target for `labels` [image, class], or NaN where it has none."""
     if label_type != "ordinal":
         return labels
+    tails, conditions = _compute_tails(labels)
+    return np.asarray(tails / np.where(conditions > 0, conditions, np.nan))
+
+
+def fit_teacher_heads(
+    proxy_features: Matrix,
+    codes: Codes,
+    label_type: LabelType,
+    previous_head: Matrix | None = None,
+    withheld_counts: Matrix | None = None,
+) -> Matrix:
+    """Like `recipe.fit_teacher_head`, for any label type."""
+    decode = _decode_ordinal_targets if label_type == "ordinal" else recipe.decode_targets
+    return recipe.fit_teacher_head(proxy_features, codes, previous_head, withheld_counts, decode)
+
+
+def _decode_ordinal_targets(codes: Codes) -> tuple[Matrix, Matrix]:
+    """Return each head's logits, and the probabilities of its condition as their weights.
+
+    The logits exceed MAX_LOGIT on higher grades. A limit would flatten the heads in every round.
+    """
+    labels = decode_codes(codes).astype(np.float32)
+    tails, conditions = _compute_tails(labels)
+    logits = np.full_like(labels, MAX_LOGIT)
+    logits[:, 1:] = np.log(tails[:, 1:] / labels[:, :-1])
+    return np.nan_to_num(logits), np.nan_to_num(conditions / tails[:, :1])
+
+
+def _compute_tails(labels: Matrix) -> tuple[Matrix, Matrix]:
+    """Return P(class >= k) and P(class >= k - 1), each [image, k]."""
     tails = np.cumsum(labels[:, ::-1], axis=1, dtype=np.float32)[:, ::-1]
-    conditions = np.column_stack([tails[:, 0], tails[:, :-1]])
-    return np.asarray(tails / np.where(conditions < MIN_CONDITION_PROBABILITY, np.nan, conditions))
-
-
-def encode_head_codes(codes: Codes, label_type: LabelType) -> Codes:
-    """Like `encode_head_labels`, for a teacher's codes."""
-    if label_type != "ordinal":
-        return codes
-    blocks = (decode_codes(codes[rows]) for rows in iterate_blocks(len(codes)))
-    return np.vstack([encode_by_finding(encode_head_labels(b, label_type)).T for b in blocks])
+    return tails, np.column_stack([tails[:, 0], tails[:, :-1]])
 
 
 def build_class_weights(class_count: int, label_type: LabelType) -> tuple[Matrix, Matrix]:

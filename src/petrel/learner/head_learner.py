@@ -17,13 +17,13 @@ from petrel.client.images.files import ImageError, ImageFile
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
-from petrel.learner.class_heads import compute_distributions, create_trainer, encode_head_codes
+from petrel.learner.class_heads import compute_distributions, create_trainer, fit_teacher_heads
 from petrel.learner.conversion import compute_backbone_digest, load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
 from petrel.learner.outputs import check_files, load_all_outputs
 from petrel.learner.proxy_features import ProxyFeatures
-from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix, fit_teacher_head
+from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix
 from petrel.learner.sources import ModelSource
 from petrel.learner.split import SplitRecord
 from petrel.learner.validation import compute_resampled_aurocs, has_both_classes
@@ -92,9 +92,11 @@ class HeadLearner:
     def distill(self, teacher: Teacher) -> None:
         """A finding that `teacher` mostly withholds stays near its earlier fit."""
         data = self._update_data(teacher.proxy_set)
-        codes = encode_head_codes(teacher.codes, data.proxy.label_type)
+        proxy, previous_head = data.proxy, self._get_teacher_head(data)
         counts = np.count_nonzero(teacher.codes == NAN_CODE, axis=0)
-        head = fit_teacher_head(data.proxy.features, codes, self._get_teacher_head(data), counts)
+        head = fit_teacher_heads(
+            proxy.features, teacher.codes, proxy.label_type, previous_head, counts
+        )
         self._heads = _fit_heads(data, head)
 
     def evaluate(self) -> DetailedEvaluation:

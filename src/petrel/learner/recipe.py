@@ -5,7 +5,7 @@ heads from the teacher and the private labels, so no error accumulates over the 
 a teacher withholds most labels of a finding does the previous fit remain.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -92,11 +92,17 @@ def iterate_blocks(row_count: int) -> Iterator[slice]:
     return (slice(start, start + BLOCK_ROW_COUNT) for start in range(0, row_count, BLOCK_ROW_COUNT))
 
 
+def decode_targets(codes: Codes) -> tuple[Matrix, Matrix]:
+    """Return the logits of `codes`, and their weights in a regression: False if withheld."""
+    return codes / np.float32(CODES_PER_LOGIT) + MIN_LOGIT, codes != NAN_CODE
+
+
 def fit_teacher_head(
     proxy_features: Matrix,
     codes: Codes,
     previous_head: Matrix | None = None,
     withheld_counts: Matrix | None = None,
+    decode_targets: Callable[[Codes], tuple[Matrix, Matrix]] = decode_targets,
 ) -> Matrix:
     """Regress the teacher's logits on the features; a row of zeros has no effect.
 
@@ -108,14 +114,16 @@ def fit_teacher_head(
     grams = np.zeros((finding_count, feature_count, feature_count))
     moments = np.zeros((finding_count, feature_count))
     for rows in iterate_blocks(len(codes)):
-        features, is_published = proxy_features[rows].astype(np.float32), codes[rows] != NAN_CODE
-        logits = codes[rows] / np.float32(CODES_PER_LOGIT) + MIN_LOGIT
-        moments += (logits * is_published).T @ features
+        features = proxy_features[rows].astype(np.float32)
+        logits, weights = decode_targets(codes[rows])
+        moments += (logits * weights).T @ features
         complete_gram = features.T @ features
         total_gram += complete_gram
-        for gram, mask in zip(grams, is_published.T, strict=True):
-            is_majority = mask.mean() > 0.5
-            minority = features[mask != is_majority]
+        for gram, column in zip(grams, weights.T, strict=True):
+            is_majority = column.mean() > 0.5
+            is_minority = column != is_majority
+            scales = np.sqrt(np.abs(column[is_minority] - np.float32(is_majority)))
+            minority = features[is_minority] * scales[:, None]
             gram += complete_gram - minority.T @ minority if is_majority else minority.T @ minority
     head = (
         np.full(moments.T.shape, np.nan) if previous_head is None else previous_head.astype(float)
@@ -205,7 +213,7 @@ class HeadTrainer:
         """`features` and `labels` are of the private training images, which may be none."""
         self._features, self._labels, self._proxy_sample = features, labels, proxy_sample
         zero_head = np.zeros((features.shape[1], labels.shape[1]))
-        self._initial_head = fit_private_head(features, labels, zero_head, INITIAL_VARIANCES)
+        self._initial_head = self._fit_private_head(zero_head, INITIAL_VARIANCES)
         self._initial_levels = expit(proxy_sample @ self._initial_head).mean(axis=0)
         scales = _compute_whitening_scales(proxy_sample[:, :-1].var(axis=0), UPLOAD_WHITENING_FLOOR)
         self._upload_variances = UPLOAD_VARIANCES[0] * scales**2, UPLOAD_VARIANCES[1]
@@ -221,8 +229,7 @@ class HeadTrainer:
 
         Shrinking the teacher's weights and anchoring the level give the closed loop a fixed point.
         """
-        prior_head = np.vstack([TEACHER_SHARE * teacher_head[:-1], teacher_head[-1]])
-        head = self._fit_head(prior_head, self._upload_variances)
+        head = self._fit_head(self._shrink_head(teacher_head), self._upload_variances)
         logits = self._proxy_sample @ head
         levels = expit(logits).mean(axis=0)
         levels += LEVEL_ANCHOR_SHARE * (self._initial_levels - levels)
@@ -230,5 +237,11 @@ class HeadTrainer:
         return np.where(self.has_enough_labels, head, np.nan)
 
     def _fit_head(self, prior_head: Matrix, variances: Variances) -> Matrix:
-        head = fit_private_head(self._features, self._labels, np.nan_to_num(prior_head), variances)
+        head = self._fit_private_head(np.nan_to_num(prior_head), variances)
         return np.where(np.isnan(prior_head[-1]), self._initial_head, head)
+
+    def _fit_private_head(self, prior_head: Matrix, variances: Variances) -> Matrix:
+        return fit_private_head(self._features, self._labels, prior_head, variances)
+
+    def _shrink_head(self, head: Matrix) -> Matrix:
+        return np.vstack([TEACHER_SHARE * head[:-1], head[-1]])
