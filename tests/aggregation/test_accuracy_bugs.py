@@ -21,6 +21,7 @@ from tests.aggregation.test_accuracy_limits import (
     measure_closed_loop,
 )
 from tests.aggregation.test_raw_predictions import combine_rounds, list_unsampled_images
+from tests.aggregation.vote_histories import find_wrong_labels
 from tests.expected_failures import expect_failure
 
 
@@ -135,3 +136,16 @@ def test_rare_finding_is_published_if_the_pool_has_no_positive():
     [labels] = combine_rounds([votes])
 
     assert np.isfinite(labels).all()
+
+
+@expect_failure("the noise delays some labels in the narrow window of a flat finding")
+def test_all_changed_labels_of_a_flat_finding_follow_their_votes_within_18_rounds():
+    rng, targets = np.random.default_rng(0), list_unsampled_images(8000)[::300]
+    for _ in range(8):
+        after = rng.normal(rng.normal(-7, 0.05, 8000), 0.025, (60, 8000))
+        before = after.copy()
+        before[:, targets] = 0
+
+        *_, labels = combine_rounds([expit(before)] * 3 + [expit(after)] * 18)
+
+        assert find_wrong_labels(labels, expit(after)).sum() == 0

@@ -24,6 +24,7 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
+from tests.expected_failures import expect_failure
 
 NOISE_KEY = bytes(range(32))
 NOISELESS = {"noise_sigma_logits": 1e-6}
@@ -292,6 +293,16 @@ def test_label_that_version_6_of_the_rule_froze_is_stale(tier, missed_count):
 
     assert get_labels(release_codes(600, 200, state)) == (NAN_CODE, 100)
     assert get_labels(release_codes(600, 100, state)) == (100, 100)
+
+
+@expect_failure("version 6 stored only the row's tier, which does not show that a class was frozen")
+def test_class_that_version_6_of_the_rule_froze_is_stale():
+    state = release_codes(600, 100) - np.uint32(Tier.TRUSTED - Tier.PROVISIONAL)
+    votes = np.full((600, 1, 1), 200, np.uint8)
+
+    state = release(votes, state, label_type="categorical", class_count=2, **NOISELESS)
+
+    assert get_teacher_codes(state).item() == NAN_CODE
 
 
 @pytest.mark.parametrize("code", [0, 1, 60, 200, MAX_CODE])

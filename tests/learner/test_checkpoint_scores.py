@@ -17,6 +17,7 @@ from petrel.learner.labels import read_label_table
 from petrel.learner.sources import find_model
 from petrel.learner.validation import select_validation_rows
 from petrel.tables.options import ColumnOptions
+from tests.expected_failures import expect_failure
 from tests.learner.inputs import FINDINGS, write_backbone, write_images, write_table
 from tests.learner.test_head_learner import create_proxy_set, create_teacher
 from tests.metadata.test_forks import create_manifest
@@ -178,3 +179,18 @@ def test_finding_without_a_positive_validation_image_is_reported(site, columns, 
     site.restart_agent()
     [warning] = site.model.warnings
     assert message in warning
+
+
+@expect_failure("without a positive validation image, every checkpoint scores 0.5")
+def test_edit_that_removes_the_validation_positives_does_not_deploy_an_inverted_model(site):
+    site.restart_agent()
+    site.distill_teacher()
+    site.proxy_labels = 2 - 3 * site.proxy_labels  # The logits -6 for a positive, and 6 otherwise.
+    site.distill_teacher()
+    if site.lineage.best == site.lineage.latest:
+        pytest.fail(f"the inverted checkpoint is already the best: {site.list_scores()}")
+    site.labels[select_validation_rows(site.patient_ids)] = 0
+
+    site.restart_agent()
+
+    assert site.lineage.best != site.lineage.latest
