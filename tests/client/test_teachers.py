@@ -6,6 +6,8 @@ import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -14,7 +16,10 @@ import pytest
 from petrel import Client, RoundAbandonedError, TeacherTimeoutError
 from petrel.client.errors import ProblemError, UnknownImageError
 from petrel.client.network import transport
+from petrel.client.teachers import wait as wait_module
 from petrel.protocol.errors import VerificationError
+from petrel.protocol.messages import MOVABLE_HEADER
+from tests.client.interceptor import Interceptor
 from tests.client.network import create_predictions
 
 
@@ -116,6 +121,40 @@ def test_patch_that_is_cut_in_the_long_poll_resumes(network, credentials, interc
     ]
     _, headers = [headers for _, path, headers in interceptor.requests if "/patch?" in path]
     assert headers["Range"] == "bytes=10-"
+
+
+@pytest.mark.parametrize("is_in_long_poll", [False, True])
+def test_moved_download_continues_on_another_node_without_a_failure(
+    network, credentials, interceptor, monkeypatch, is_in_long_poll
+):
+    expected = network.publish_round()
+    other = Interceptor(network.cluster, 1)
+    client = Client(interceptor.route(credentials, other.url))
+    monkeypatch.setattr(client.transport, "record_failure", record_failure := Mock())
+    monkeypatch.setattr(wait_module, "PREFERRED_NODE_GRACE_SECONDS", 60)
+    monkeypatch.setattr(wait_module, "HEDGE_SECONDS", 60)
+    with closing(other):
+        if is_in_long_poll:
+            client.get_latest_teacher()
+            teacher, expected = wait_during_publication(network, client, interceptor, sent_size=10)
+        else:
+            interceptor.hook = lambda exchange: exchange.relay(
+                10 if "/patch" in exchange.path else None
+            )
+            teacher = client.get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+    assert all(MOVABLE_HEADER in h for _, path, h in interceptor.requests if "patch" in path)
+    (headers,) = [headers for _, path, headers in other.requests if "/patch" in path]
+    assert (headers["Range"], MOVABLE_HEADER in headers) == ("bytes=10-", False)
+    record_failure.assert_not_called()
+
+
+def test_download_from_the_only_endpoint_is_not_movable(network, credentials, interceptor):
+    network.publish_round()
+    client = Client(interceptor.route(credentials))
+    client.get_latest_teacher()
+    wait_during_publication(network, client, interceptor)
+    assert not any(MOVABLE_HEADER in headers for _, _, headers in interceptor.requests)
 
 
 def test_corrupt_patch_is_replaced_by_the_codes(network, credentials, interceptor):

@@ -14,6 +14,7 @@ from petrel.protocol.tasks import DEFAULT_TASK
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 MANIFEST_LENGTH_HEADER = "Petrel-Manifest-Length"
+MOVABLE_HEADER = "Petrel-Movable"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
 PREVIOUS_UPLOAD_HEADER = "Petrel-Previous-Upload"
 QUEUE_HEADER = "Petrel-Queue"

@@ -6,8 +6,8 @@ import struct
 import sys
 from typing import NamedTuple
 
-TCP_INFO = struct.Struct("=2xB49xII8xI48xQ")
-"""Of `struct tcp_info`: retransmits, last_data_recv, last_ack_recv, rtt and bytes_acked."""
+TCP_INFO = struct.Struct("=2xB49xII8xI48xQ20xI")
+"""Of `struct tcp_info`: retransmits, last_data_recv, last_ack_recv, rtt, bytes_acked, min_rtt."""
 
 
 class TcpInfo(NamedTuple):
@@ -20,6 +20,7 @@ class TcpInfo(NamedTuple):
     """Since the last data arrived, which only a running process sends."""
     ack_age_seconds: float = math.inf
     """Since the last ACK arrived, which the kernel also sends for a paused process."""
+    min_round_trip_seconds: float = 0
 
 
 def read_tcp_info(connection: socket.socket) -> TcpInfo:
@@ -30,5 +31,6 @@ def read_tcp_info(connection: socket.socket) -> TcpInfo:
     if not data:
         return TcpInfo()
     fields = TCP_INFO.unpack(data.ljust(TCP_INFO.size, b"\0"))
-    timeout_count, data_ms, ack_ms, microseconds, byte_count = fields
-    return TcpInfo(timeout_count, microseconds / 1e6, byte_count, data_ms / 1e3, ack_ms / 1e3)
+    timeout_count, data_ms, ack_ms, microseconds, byte_count, min_microseconds = fields
+    ages = data_ms / 1e3, ack_ms / 1e3
+    return TcpInfo(timeout_count, microseconds / 1e6, byte_count, *ages, min_microseconds / 1e6)

@@ -4,13 +4,16 @@ import io
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
+from http.client import IncompleteRead
 
 import urllib3
 
 from petrel.client.errors import TransportError
-from petrel.client.network.endpoint import Endpoint
+from petrel.client.network.endpoint import Endpoint, find_root_cause
 from petrel.client.network.transport import Transport
 from petrel.protocol.errors import VerificationError
+from petrel.protocol.messages import MOVABLE_HEADER
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the transferred and the total byte count."""
@@ -89,15 +92,23 @@ def stream_file(
             consume_chunk(offset, chunk, total_size)
             offset += len(chunk)
 
-    def read_remainder(endpoint: Endpoint) -> None:
-        with endpoint.open_response(
-            "GET",
-            path,
-            headers={"Range": f"bytes={offset}-"} if offset else {},
-            connect_timeout_seconds=transport.stall_seconds,
-            read_timeout_seconds=transport.stall_seconds,
-        ) as response:
-            read_body(response)
+    def read_remainder(endpoint: Endpoint, may_move: bool) -> Endpoint | None:
+        """Return `endpoint` if it has moved the download."""
+        headers = build_move_headers(transport, endpoint) if may_move and offset == 0 else {}
+        try:
+            with endpoint.open_response(
+                "GET",
+                path,
+                headers={"Range": f"bytes={offset}-"} if offset else headers,
+                connect_timeout_seconds=transport.stall_seconds,
+                read_timeout_seconds=transport.stall_seconds,
+            ) as response:
+                read_body(response)
+        except TransportError as error:
+            if headers and offset and _is_incomplete_response(error):
+                return endpoint
+            raise
+        return None
 
     if started is not None:
         try:
@@ -105,8 +116,26 @@ def stream_file(
                 read_body(started.response)
             return offset
         except TransportError as error:
-            transport.record_failure(started.endpoint, error)
-    transport.call_with_retries(
-        read_remainder, retry_seconds=retry_seconds, get_progress=lambda: offset
+            if build_move_headers(transport, started.endpoint) and _is_incomplete_response(error):
+                transport.demote_endpoint(started.endpoint)
+            else:
+                transport.record_failure(started.endpoint, error)
+    call = partial(
+        transport.call_with_retries, retry_seconds=retry_seconds, get_progress=lambda: offset
     )
+    if previous_endpoint := call(partial(read_remainder, may_move=True)):
+        transport.demote_endpoint(previous_endpoint)
+        call(partial(read_remainder, may_move=False))
     return offset
+
+
+def build_move_headers(transport: Transport, endpoint: Endpoint) -> dict[str, str]:
+    """Let a busy node end its response early, if another node that is as near can continue it."""
+    others = (each for each in transport.endpoints if each is not endpoint)
+    is_movable = any(each.rank <= endpoint.rank and not each.failure_count for each in others)
+    return {MOVABLE_HEADER: "1"} if is_movable else {}
+
+
+def _is_incomplete_response(error: TransportError) -> bool:
+    """A move is no failure, after which the transport would first measure all distances."""
+    return isinstance(find_root_cause(error), IncompleteRead)

@@ -21,7 +21,7 @@ from petrel.client.errors import (
     TransportError,
 )
 from petrel.client.network.background import run_in_background
-from petrel.client.network.download import StartedDownload
+from petrel.client.network.download import StartedDownload, build_move_headers
 from petrel.client.network.endpoint import Endpoint
 from petrel.client.network.outages import FIRST_REPORT_SECONDS, OutageReporter
 from petrel.client.network.transport import Transport
@@ -278,6 +278,7 @@ class ManifestWaiter:
                 endpoint.open_response(
                     "GET",
                     f"/v1/teachers/latest{query}",
+                    headers=build_move_headers(self._transport, endpoint),
                     connect_timeout_seconds=connect_timeout_seconds,
                     read_timeout_seconds=read_timeout_seconds,
                 )

@@ -16,6 +16,7 @@ from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.files import FragmentFiles, LossRecorder
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_jobs import SliceFetch, fetch_slices
+from petrel.server.http.frontend.downloads import BacklogReporter, Downloads
 from petrel.server.http.frontend.messages import NodeRequests, ResumeRoutes
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.http.frontend.upload_bodies import UploadReceiver
@@ -71,6 +72,7 @@ class NodeServices:
     gateway: AttemptDecisions
     resume_router: ResumeRoutes
     fragments: LossRecorder
+    download_balancer: BacklogReporter
 
 
 class ByteWorker:
@@ -106,6 +108,7 @@ class ByteWorker:
             config.tls_identity.create_context(),
             ConnectionRegistry(self._scheduler, lambda: self._view.own_site_count),
             UploadReceiver(self.writer, cast(ResumeRoutes, RemoteObject(channel, "resume_router"))),
+            Downloads(cast(BacklogReporter, RemoteObject(channel, "download_balancer"))),
         )
 
     async def set_view(self, view: NodeView) -> None:

@@ -103,6 +103,10 @@ class PublicConnection(asyncio.BufferedProtocol):
     def is_idle(self) -> bool:
         return self.expires_at != math.inf
 
+    def get_socket(self) -> socket.socket:
+        """Return it for its options. The transport closes it."""
+        return self._socket
+
     def get_account(self) -> CpuAccount:
         return self._registry.scheduler.get_account(self.client)
 

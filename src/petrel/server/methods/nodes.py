@@ -19,6 +19,11 @@ class ScheduleReport(Struct, frozen=True):
     oldest_body_seconds: float | None
 
 
+class DownloadBacklog(Struct, frozen=True):
+    seconds: float | None
+    """None if the node has not measured any recently."""
+
+
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 REPORT_STALL = Method(91, Empty, Empty, 2)
 """etcd has not answered the sender."""
@@ -33,3 +38,4 @@ DECLARE_LOST = Method(31, list[int], str, 10)
 GET_INSTALLED_RELEASE = Method(32, datetime, str, 60)
 """Takes the time of the operator's command."""
 RESTART_NODE = Method(33, Empty, Empty, 5)
+GET_DOWNLOAD_BACKLOG = Method(150, Empty, DownloadBacklog, 2)

@@ -13,6 +13,7 @@ from petrel.server.methods.collusion_scan import (
 from petrel.server.methods.nodes import (
     DECLARE_LOST,
     DESCRIBE_NODE,
+    GET_DOWNLOAD_BACKLOG,
     GET_INSTALLED_RELEASE,
     GET_SCHEDULE_REPORT,
     HAS_KEY_GENERATION,
@@ -60,6 +61,7 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(GET_INSTALLED_RELEASE, services.restarter.get_installed_release)
     peers.register_call(PROBE_DISK, services.health.hung_disk.handle_probe)
     peers.register_call(RESTART_NODE, services.restarter.request_restart)
+    peers.register_call(GET_DOWNLOAD_BACKLOG, services.download_balancer.get_backlog)
     peers.register_call(HAS_KEY_GENERATION, services.core.keys.has_generation)
     peers.serve_fragment_socket = services.core.byte_workers.pass_fragment_socket
     peers.has_fragment_connection = services.core.byte_workers.has_fragment_connection

@@ -142,6 +142,7 @@ async def run_byte_workers(services: Services) -> None:
             services.core.gateways,
             services.uploads.resume_router,
             services.core.fragments,
+            services.download_balancer,
         )
 
     await services.core.byte_workers.run(create_services)

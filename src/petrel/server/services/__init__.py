@@ -13,6 +13,7 @@ from petrel.protocol.errors import NotFoundError, UnavailableError
 from petrel.protocol.tasks import DEFAULT_TASK, check_task_name
 from petrel.server.config import NodeDirectory
 from petrel.server.cpu_meter import CpuMeter
+from petrel.server.download_balancer import DownloadBalancer
 from petrel.server.fitness import FitnessMonitor
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.hung_disk import HungDiskMonitor
@@ -85,6 +86,7 @@ class Services(TaskServices):
             core.witness_bucket,
             self._get_stored_version,
         )
+        self.download_balancer = DownloadBalancer(peers)
         self.restarter = NodeRestarter()
         self.membership_changes = MembershipChanges(
             peers,

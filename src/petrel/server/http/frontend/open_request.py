@@ -53,6 +53,7 @@ class OpenRequest:
         file: FileRange,
         read_block: Callable[[int], Awaitable[memoryview]],
         idle_timeout_seconds: float,
+        before_write: Callable[[], None] = lambda: None,
     ) -> None:
         """Raises ApiError if it occurs before the first byte; a later one aborts the connection."""
         request, offset = self.request, file.offset
@@ -71,6 +72,7 @@ class OpenRequest:
                     )
                 if write_size < BULK_WRITE_BYTES:
                     block = bytes(block)  # A view would keep its whole block in memory.
+                before_write()
                 # A reader that stops would otherwise hold its buffers and request slot for ever.
                 async with asyncio.timeout(idle_timeout_seconds):
                     self.streamed_response = response

@@ -16,8 +16,10 @@ from petrel.protocol.errors import (
     InvalidInputError,
     UnavailableError,
 )
+from petrel.protocol.messages import MOVABLE_HEADER
 from petrel.rpc.tasks import spawn_task
 from petrel.server.http.block_cache import BlockCache
+from petrel.server.http.frontend.downloads import Downloads
 from petrel.server.http.frontend.head_limits import check_head_limits
 from petrel.server.http.frontend.held_requests import HeldRequests
 from petrel.server.http.frontend.messages import (
@@ -30,6 +32,7 @@ from petrel.server.http.frontend.messages import (
     hash_bearer_token,
 )
 from petrel.server.http.frontend.open_request import OpenRequest
+from petrel.server.http.frontend.send_window import SendWindow
 from petrel.server.http.frontend.shared_requests import SharedRequests
 from petrel.server.http.frontend.upload_bodies import UploadReceiver
 from petrel.server.http.responses import create_internal_error_response, create_problem_response
@@ -54,11 +57,13 @@ class Frontend:
         tls_context: ssl.SSLContext,
         registry: ConnectionRegistry,
         uploads: UploadReceiver,
+        downloads: Downloads,
     ) -> None:
         self._node = node
         self._tls_context = tls_context
         self._registry = registry
         self._uploads = uploads
+        self._downloads = downloads
         self._server = web.Server(self._forward_request, handler_cancellation=True)
         self._handshakes = HandshakeQueue(registry, self._start_connection, self._report_delay)
         self._request_ids = itertools.count()
@@ -129,7 +134,10 @@ class Frontend:
             return await read_cached(offset)
 
         async def send_file(source: OpenRequest) -> None:
-            await source.stream_range(head, file, read_block, idle_timeout_seconds)
+            window, size = SendWindow(source.connection.get_socket()), file.stop - file.offset
+            move = source.abort_connection if MOVABLE_HEADER in source.request.headers else None
+            with self._downloads.register_download(window, size, move) as set_window:
+                await source.stream_range(head, file, read_block, idle_timeout_seconds, set_window)
 
         if self._shared_requests.has_request(request_id):
             await self._shared_requests.send_file(request_id, send_file)
