@@ -5,6 +5,7 @@ import pickle
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.methods import NodeStatus
 from petrel.server.fragments import tiles
+from petrel.server.fragments.files import FragmentFiles
 from petrel.server.fragments.reader import FragmentReader, SliceRead
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.slice_jobs import MissingRows, SliceKey, fetch_slices
@@ -311,3 +313,35 @@ async def test_node_with_a_pending_batch_gets_no_other_while_others_are_idle():
     assert stripe.requests.count((0, READ_FRAGMENTS)) == 0
     assert delegates[0] == 2
     assert set(delegates[1:]) == set(range(3, 9))
+
+
+async def test_slices_that_are_cached_after_the_close_are_fetched_once(tmp_path, pool):
+    stripe = CodedStripe([0, *range(2, 9)])
+    node_index = stripe.upload.layout.placement.get_standby(1)
+    reader = create_reader(stripe.create_peers(node_index), tmp_path, SliceCache(2**20), pool)
+    uploads = create_set([stripe.upload])
+    assert reader.count_uncached_rows(uploads, 1) == 1
+    has_fit, [tile] = await asyncio.gather(
+        reader.cache_assigned_slices(uploads.uploads, [1]),
+        reader.run_on_tile(uploads, 1, copy_part, ()),
+    )
+    assert has_fit and np.array_equal(tile.ravel(), SLICES[1])
+    assert stripe.requests.count((node_index, DECODE_FRAGMENTS)) == 1
+    assert reader.count_uncached_rows(uploads, 1) == 0
+
+
+async def test_missing_standby_copy_is_no_loss(tmp_path):
+    files = FragmentFiles(FragmentStore(tmp_path), losses := AsyncMock())
+    _, copy_extent = LAYOUT.locate_standby_copy(SHARD_INDEX)
+    request = [(UPLOADS[0].name, copy_extent), (UPLOADS[1].name, LAYOUT.stripes[0].extent)]
+    assert await files.handle_read(request, b"") == ([False, False], [])
+    losses.record_missing_fragments.assert_awaited_once_with({UPLOADS[1].name})
+
+
+async def test_byte_worker_reads_nothing_from_an_unfit_peer():
+    stripe = CodedStripe(range(9))
+    peers = stripe.create_peers(0)
+    reads = [SliceRead(stripe.upload, i, memoryview(bytearray(SLICE_SIZE))) for i in (1, 2)]
+    await FragmentReader(peers, lambda: {1, 2, 3}).read_remote_slices(reads)
+    assert [read.plaintext for read in reads] == [row.tobytes() for row in SLICES[1:3]]
+    assert {1, 2, 3}.isdisjoint(stripe.read_nodes + stripe.copy_requests)

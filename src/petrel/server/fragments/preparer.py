@@ -17,6 +17,7 @@ from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds.queries import get_newest_round, list_backlog
 from petrel.rpc.peers import Peers
+from petrel.server.concurrency import gather_results
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.tiles import TileReader
 from petrel.server.node_load import NodeLoad
@@ -24,6 +25,8 @@ from petrel.server.round_plans import RoundPlan, RoundPlanner, StoredUpload
 
 BATCH_SLICE_COUNT = 1024
 """Enough for several workers, and to fill a link between regions for several round trips."""
+CONCURRENT_BATCH_COUNTS = (1, 2)
+"""By sequence. A second batch keeps the link busy during the first one's last round trip."""
 BURST_TAKEOVER_SECONDS = 3.0
 """In a burst, a busy node is often unreachable for less, and its shards are then not decoded."""
 
@@ -75,6 +78,12 @@ def split_sequences(
     own_shards = plan.placement.list_shards(node_index, geometry.shard_count)
     local = [geometry.sample_slice_index, *own_shards]
     return [local, [index for index in slice_indices if index not in local]]
+
+
+class _Batch(NamedTuple):
+    uploads: list[StoredUpload]
+    slice_indices: list[int]
+    is_standby: bool
 
 
 class _Conditions(NamedTuple):
@@ -141,7 +150,10 @@ class SlicePreparer:
         added = filter(None, snapshot.get_changes(table, self._prepared[1]).values())
         self._pending += [self._planner.describe_upload(round_, upload) for upload in added]
         self._prepared = choice, snapshot
-        if await self._cache_sequence(plan, indices, conditions):
+        batches = self._iterate_batches(plan, indices, live_nodes)
+        call_count = CONCURRENT_BATCH_COUNTS[self._sequence_index]
+        calls = (self._cache_batches(plan, batches, conditions) for _ in range(call_count))
+        if all(await gather_results(calls)):
             self._pending = []
 
     def _select_round(self) -> Round:
@@ -165,12 +177,12 @@ class SlicePreparer:
             live_nodes = sorted(i for i, fit_at in times if now < fit_at + BURST_TAKEOVER_SECONDS)
         return _Conditions(round_.number, round_.awaits_publication, live_nodes, not is_busy)
 
-    async def _cache_sequence(
-        self, plan: RoundPlan, slice_indices: list[int], conditions: _Conditions
+    async def _cache_batches(
+        self, plan: RoundPlan, batches: Iterator[_Batch], conditions: _Conditions
     ) -> bool:
-        """Cache these slices of the pending uploads in order, and return whether all are cached."""
+        """Cache the next of `batches` until none is left, and return whether all are cached."""
         tiles, live_nodes = self._tiles, conditions.live_nodes
-        for uploads, indices, is_standby in self._iterate_batches(plan, slice_indices, live_nodes):
+        for uploads, indices, is_standby in batches:
             # With full copies, a standby's disk already has what a takeover needs.
             if not (keys := tiles.list_uncached_slices(uploads, indices, is_standby)):
                 continue
@@ -196,11 +208,8 @@ class SlicePreparer:
 
     def _iterate_batches(
         self, plan: RoundPlan, slice_indices: list[int], live_nodes: list[int]
-    ) -> Iterator[tuple[list[StoredUpload], list[int], bool]]:
-        """Yield uploads, slice indices, and whether those are standby shards.
-
-        A batch has only samples, only this node's own shards, or only others.
-        """
+    ) -> Iterator[_Batch]:
+        """A batch has only samples, only this node's own shards, or only others."""
         node_index = self._peers.node_index
 
         def classify_slice(index: int) -> tuple[bool, bool, bool]:
@@ -213,4 +222,4 @@ class SlicePreparer:
             indices = list(group)
             step = max(1, BATCH_SLICE_COUNT // len(indices))
             for start in range(0, len(self._pending), step):
-                yield self._pending[start : start + step], indices, is_standby
+                yield _Batch(self._pending[start : start + step], indices, is_standby)

@@ -89,7 +89,10 @@ class TileReader:
 
     def count_uncached_rows(self, uploads: UploadSet, slice_index: int) -> int:
         cached = self._cache.get_offsets(uploads.round_number, slice_index)
-        return sum(len(rows.keys() - cached.keys()) for rows in uploads.rows_by_layout.values())
+        cached_counts = (
+            len(rows.keys() & cached.keys()) for rows in uploads.rows_by_layout.values()
+        )
+        return len(uploads.uploads) - sum(cached_counts)
 
     def list_uncached_slices(
         self, uploads: list[StoredUpload], slice_indices: list[int], is_remote_only: bool
