@@ -22,6 +22,8 @@ from petrel.rpc.tasks import spawn_task, translate_defects
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 SUSPENSION_SECONDS = 10.0
+FRAGMENT_ACK_TIMEOUT_SECONDS = 10.0
+"""A firewall can drop one connection, but a burst also delays its packets by seconds."""
 
 
 class PeerTimeoutError(UnavailableError):
@@ -128,9 +130,11 @@ class PeerClient:
     async def _connect_node(self, node_index: int, kind: ConnectionKind) -> Connection:
         try:
             address = self._addresses[node_index]
-            return await open_connection(
+            connection = await open_connection(
                 address.host, address.peer_port, self._client_context, kind
             )
+            connection.set_ack_timeout(FRAGMENT_ACK_TIMEOUT_SECONDS)
+            return connection
         except (KeyError, OSError) as error:
             raise UnavailableError(f"node {node_index} is unreachable: {error!r}") from error
 

@@ -28,6 +28,7 @@ UNEXPECTED_ERROR = msgspec.msgpack.encode(
     ErrorRecord.from_error(UnavailableError("a peer failed unexpectedly; see its log"))
 )
 KEEPALIVE_IDLE_SECONDS = 30
+KEEPALIVE_INTERVAL_SECONDS = 2
 NO_LINGER = struct.pack("ii", 1, 0)
 
 Payload = Sequence[bytes | memoryview]
@@ -49,6 +50,7 @@ class Connection(asyncio.BufferedProtocol):
         self._peer_address: tuple[str, int] | None = None
         self._transport: asyncio.Transport | None = None
         self._replies: dict[int, asyncio.Future[tuple[memoryview, memoryview]]] = {}
+        self._has_ack_timeout = False
         self._header: tuple[int, int, int, int] | None = None
         self._buffer = self._header_buffer = allocate_buffer(FRAME_HEADER.size + TAG_SIZE)
         self._received_size = 0
@@ -66,6 +68,19 @@ class Connection(asyncio.BufferedProtocol):
             return TcpInfo()
         return read_tcp_info(self._transport.get_extra_info("socket"))
 
+    def set_ack_timeout(self, timeout_seconds: float) -> None:
+        """Have the kernel close the connection if the peer's acknowledges nothing for that long.
+
+        While a request awaits its reply, keep-alive probes supply segments to acknowledge.
+        """
+        self._has_ack_timeout = True
+        self._set_tcp_option(socket.TCP_USER_TIMEOUT, round(timeout_seconds * 1000))
+        self._set_tcp_option(socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
+
+    def _set_tcp_option(self, option: int, value: int) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, option, value)
+
     async def send_request(
         self, method_id: int, message: bytes, payload: Payload
     ) -> tuple[memoryview, memoryview]:
@@ -73,12 +88,16 @@ class Connection(asyncio.BufferedProtocol):
         if self._transport is None:
             raise UnavailableError(f"peer {self._peer_address} is disconnected")
         request_id = self.request_count = self.request_count + 1
+        if self._has_ack_timeout and not self._replies:
+            self._set_tcp_option(socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS)
         reply = self._replies[request_id] = asyncio.Future()
         try:
             self._send_frame(method_id, request_id, message, payload)
             return await reply
         finally:
             del self._replies[request_id]
+            if self._has_ack_timeout and not self._replies:
+                self._set_tcp_option(socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
 
     def close(self) -> None:
         """Reset the connection, so that both kernels discard what they have yet to send."""
