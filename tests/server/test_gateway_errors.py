@@ -1,5 +1,6 @@
 """The gateway names the true cause of a refusal."""
 
+import math
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -8,6 +9,7 @@ from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import NotDurableError, StorageFullError
 from petrel.rpc.methods import NodeStatus
 from petrel.server.upload import gateway
+from petrel.server.upload.messages import UploadActivity
 
 
 @pytest.mark.parametrize(
@@ -31,3 +33,21 @@ async def test_peers_that_return_during_the_registration_are_not_full(
     instance = gateway.Gateway(peers, *(Mock() for _ in range(6)), saver)
     with pytest.raises(expected_error):
         await instance._register_attempt(Mock(body=Mock(sha256=None)), None)
+
+
+@pytest.mark.parametrize(
+    ("has_hung_disk", "expected"),
+    [(False, UploadActivity(1, math.inf, 5)), (True, UploadActivity())],
+)
+async def test_awaited_retry_holds_the_close_unless_the_gateway_counts_as_dead(
+    monkeypatch, has_hung_disk, expected
+):
+    """A delay counts from the deadline, so only an infinite one lasts until the retry's timeout."""
+    monkeypatch.setattr(gateway.migrations, "is_current", lambda _: True)
+    status = NodeStatus(0, True, True, 1, has_hung_disk=has_hung_disk)
+    instance = gateway.Gateway(
+        Mock(node_index=0, statuses={0: status}), *(Mock() for _ in range(7))
+    )
+    instance._poll_writers = AsyncMock(return_value=UploadActivity(1, 70, 5))
+    instance._record_orphans = instance._lost_attempts = Mock()
+    assert await instance.measure_activity() == expected

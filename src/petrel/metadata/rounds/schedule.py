@@ -38,6 +38,8 @@ class Observation:
     oldest_body_at: datetime | None = None
     """The earliest arrival of a complete body that awaits its commit."""
     silent_nodes: frozenset[int] = frozenset()
+    node_lost_at: datetime = EPOCH
+    """The last time at which any node stopped serving."""
 
 
 def get_window(settings: RoundSettings) -> timedelta:
@@ -105,7 +107,9 @@ def is_deadline_final(round_: Round, observation: Observation, gateways: set[int
         return False
     delay = observation.upload_delay
     if gateways & observation.silent_nodes:
-        delay = max(delay, RETRY_TIME)
+        # The close may already have been waiting for the attempt when its gateway was lost.
+        loss_delay = max(observation.node_lost_at - round_.deadline, timedelta(0))
+        delay = max(delay, loss_delay + RETRY_TIME)
     extension = min(delay, get_window(round_.settings.round))
     return observation.now >= round_.deadline + ARRIVAL_GRACE + extension
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import socket
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -20,7 +21,7 @@ from petrel.server.listener.acceptor import AcceptedSocket
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.launcher import Launcher
 from petrel.server.processes.remote import RemoteObject
-from petrel.server.processes.supervisor import WorkerProcess
+from petrel.server.processes.supervisor import WorkerHealth, WorkerProcess, answer_ping
 from petrel.server.upload.writer import AttemptWriter
 
 Result = TypeVar("Result")
@@ -28,6 +29,7 @@ Result = TypeVar("Result")
 START_TIMEOUT_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 2.0
 COMMIT_TIME_TIMEOUT_SECONDS = 1.0
+PING_TIMEOUT_SECONDS = 0.1
 TCP_INFO_TIMEOUT_SECONDS = 0.5
 """A hung worker delays the detection of a failed peer by this much."""
 
@@ -43,6 +45,8 @@ class ByteWorkerPool:
         self._epoch = 0
         self._channels: list[Channel] = []
         """Those that have received a view, and may be closed by now."""
+        self._ping_times: dict[asyncio.Task[None], float] = {}
+        self._replaced_at = -math.inf
         self._public_sockets = _Balancer(self.workers)
         self._peer_sockets = _Balancer(self.workers)
         self._slice_fetches = _Balancer(self.workers)
@@ -132,7 +136,23 @@ class ByteWorkerPool:
         await calls.wait_for_all(COMMIT_TIME_TIMEOUT_SECONDS)
         return max(calls.results.values(), default=-math.inf)
 
+    async def ping_workers(self) -> WorkerHealth:
+        """Return within PING_TIMEOUT_SECONDS. A ping stays pending until its worker is replaced."""
+        pings = self._call_all(lambda channel: channel.call(answer_ping))
+        for ping in pings:
+            self._ping_times[ping] = time.monotonic()
+            ping.add_done_callback(self._ping_times.pop)
+        if pings:
+            await asyncio.wait(pings, timeout=PING_TIMEOUT_SECONDS)
+        is_complete = all(worker.is_running for worker in self.workers)
+        return WorkerHealth(
+            min(self._ping_times.values(), default=math.inf),
+            self._replaced_at if is_complete else time.monotonic(),
+        )
+
     async def _connect_worker(self, channel: Channel) -> None:
+        if any(other.is_closed for other in self._channels):
+            self._replaced_at = time.monotonic()
         writer = cast(AttemptWriter, RemoteObject(channel, "writer"))
         channel.service = self._create_services(_get_frontend(channel), writer)
         self._channels = [channel, *(other for other in self._channels if not other.is_closed)]

@@ -17,6 +17,9 @@ class ScheduleReport(Struct, frozen=True):
     outage_seconds: float
     upload_delay_seconds: float
     oldest_body_seconds: float | None
+    fault_age_seconds: float | None = None
+    """Since the node last held requests for so long that their sites may have left it."""
+    has_uploads: bool = False
 
 
 class DownloadBacklog(Struct, frozen=True):

@@ -1,8 +1,10 @@
 """Keeping one worker process alive: starting it, finding that it hangs, and replacing it."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 import psutil
 import structlog
@@ -21,6 +23,15 @@ EXIT_TIMEOUT_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 0.1
 
 logger = structlog.get_logger()
+
+
+class WorkerHealth(NamedTuple):
+    """Of a pool's workers. Times are monotonic."""
+
+    silent_since: float = math.inf
+    """When the oldest unanswered ping was sent."""
+    failed_at: float = -math.inf
+    """The last time at which a worker was being replaced."""
 
 
 class WorkerProcess:
@@ -96,7 +107,7 @@ class WorkerProcess:
                     async with asyncio.timeout(MAX_UNUSED_SECONDS):
                         await channel.wait_until_used()
                 await _wait_for_close(channel, PING_INTERVAL_SECONDS)
-                is_answered = await _wait_for_answer(measure_progress, channel.call(_answer_ping))
+                is_answered = await _wait_for_answer(measure_progress, channel.call(answer_ping))
             self.kill_process()
             await _wait_for_close(channel, EXIT_TIMEOUT_SECONDS)
             return "it stopped answering"
@@ -146,5 +157,5 @@ async def _create_service(channel: Channel, create_service: Callable[[Channel], 
     channel.service = create_service(channel)
 
 
-async def _answer_ping(service: object) -> None:
+async def answer_ping(service: object) -> None:
     pass

@@ -6,23 +6,33 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 
 from petrel.etcd.store import READ_TIMEOUT_SECONDS
 from petrel.metadata.records import Round
-from petrel.metadata.rounds.schedule import ARRIVAL_GRACE, CLOCK_TOLERANCE, RETRY_TIME, Observation
+from petrel.metadata.rounds.schedule import (
+    ARRIVAL_GRACE,
+    CLOCK_TOLERANCE,
+    EPOCH,
+    RETRY_TIME,
+    Observation,
+    get_window,
+)
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server.loops import sleep_until_tick
 from petrel.server.methods.nodes import GET_SCHEDULE_REPORT, ScheduleReport
+from petrel.server.processes.supervisor import WorkerHealth
 from petrel.server.recent_maximum import RecentMaximum
 from petrel.server.scheduling.reports import (
+    FAILOVER_TIME,
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
     ReceivedReport,
     ServiceHistory,
+    find_faulty_nodes,
     merge_reports,
     select_clock_offset,
 )
@@ -34,8 +44,10 @@ POLL_SECONDS = 5.0
 QUIET_POLL_FACTOR = 8
 FREQUENT_POLL_DURATION_SECONDS = 6.0
 LATE_REPORT_SECONDS = 0.25
-FAILOVER_TIME = timedelta(seconds=10)
-"""The time in which the SDK gives up an unresponsive node and reaches another."""
+MIN_FAULT_SECONDS = READ_TIMEOUT_SECONDS - 1
+"""A longer interruption of a node's service is about to fail the requests that it holds."""
+WORKER_SILENCE_MARGIN_SECONDS = 0.5
+"""A byte worker may have been silent for this long before the ping that it has not answered."""
 
 
 class ScheduleMonitor:
@@ -47,9 +59,11 @@ class ScheduleMonitor:
         get_stall_seconds: Callable[[], float] = lambda: 0,
         report_outage: Callable[[float], None] = lambda _: None,
         list_rounds: Callable[[], Sequence[Round]] = lambda: (),
+        ping_workers: Callable[[], Awaitable[WorkerHealth]] | None = None,
     ) -> None:
         """`report_outage` takes the monotonic start of this node's outage, once that has ended."""
         self._list_rounds = list_rounds
+        self._ping_workers = ping_workers
         self._report_outage = report_outage
         self._peers = peers
         self._measure_activity = measure_activity
@@ -61,6 +75,7 @@ class ScheduleMonitor:
         self._polled_at = -UNKNOWN_SECONDS
         self._polled_state: tuple[list[int], float] = ([], -math.inf)
         self._node_lost_at = -math.inf
+        self._failed_at = -math.inf
         self._own_clock_offset = 0.0
         self._is_frequent_until = 0.0
         self._should_poll = asyncio.Event()
@@ -131,10 +146,24 @@ class ScheduleMonitor:
         observation = merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
-        # A site may be waiting at an unresponsive node, which registers no attempt.
-        if self._peers.registry.node_list.voters - {*self._reports, *self._peers.refusing_nodes}:
-            return replace(observation, upload_delay=max(observation.upload_delay, FAILOVER_TIME))
-        return observation
+        node_lost_time = max(self._node_lost_at + self._clock_offset, 0)
+        return replace(
+            observation,
+            upload_delay=observation.upload_delay
+            + FAILOVER_TIME * self._count_failovers(observation.now, now),
+            node_lost_at=datetime.fromtimestamp(node_lost_time, UTC),
+        )
+
+    def _count_failovers(self, agreed_time: datetime, now: float) -> int:
+        """Return at how many nodes one site may have waited without an attempt that shows it.
+
+        A site's waits add up, whatever their causes. The failure of a majority is an outage.
+        """
+        voters, rounds = self._peers.registry.node_list.voters, self._list_rounds()
+        round_age = agreed_time - (rounds[-1].opened_at if rounds else EPOCH)
+        nodes = voters - {*self._reports, *self._peers.refusing_nodes}
+        nodes |= find_faulty_nodes(self._reports, round_age.total_seconds(), now)
+        return min(len(nodes), max(1, len(voters) // 2))
 
     def record_queue_delay(self, delay_seconds: float) -> None:
         """Count a socket's wait for its handshake until its upload, if it has one, has begun."""
@@ -188,9 +217,15 @@ class ScheduleMonitor:
         if stall_seconds <= READ_TIMEOUT_SECONDS:
             # A request that waits for the check of its token has no attempt yet.
             self._queue_delay.add_value(stall_seconds, now)
-        if not self._is_serving() or stall_seconds > MIN_OUTAGE_SECONDS:
-            return False
         history, recovered_at = self._history, self._history.recovered_at
+        is_serving = self._is_serving() and stall_seconds <= MIN_OUTAGE_SECONDS
+        gap_seconds = history.get_gap_seconds(now)
+        # A node that has not served for RETRY_TIME refuses requests at once, unless it was paused.
+        is_recent = is_serving or gap_seconds < RETRY_TIME.total_seconds()
+        if gap_seconds > MIN_FAULT_SECONDS and is_recent:
+            self._failed_at = now
+        if not is_serving:
+            return False
         history.record_service(now - stall_seconds)
         if 0 < recovered_at < history.recovered_at:
             self._report_outage(history.recovered_at - history.outage_seconds)
@@ -204,9 +239,10 @@ class ScheduleMonitor:
 
     async def create_report(self, _: Empty) -> ScheduleReport:
         self._record_sample(time.monotonic())  # The end of an outage adds to the activity.
-        activity = await self._measure_activity()
+        activity, workers = await asyncio.gather(self._measure_activity(), self._check_workers())
         now, history = time.monotonic(), self._history
         is_serving = self._record_sample(now)
+        failed_at = max(self._failed_at, workers.failed_at)
         return ScheduleReport(
             time.time(),
             now - history.recovered_at if is_serving else None,
@@ -214,6 +250,17 @@ class ScheduleMonitor:
             max(
                 self._queue_delay.get_value(now),
                 min(activity.max_wait_seconds or 0, UNKNOWN_SECONDS),
+                now - workers.silent_since + WORKER_SILENCE_MARGIN_SECONDS,
             ),
             None if activity.oldest_body_at is None else now - activity.oldest_body_at,
+            None if failed_at == -math.inf else now - failed_at,
+            activity.max_wait_seconds is not None,
         )
+
+    async def _check_workers(self) -> WorkerHealth:
+        """A request in a hung worker has no attempt. Pings wake idle workers, so they are rare."""
+        if self._ping_workers and (rounds := self._list_rounds()):
+            lateness = self.get_time() - rounds[-1].deadline
+            if -FAILOVER_TIME < lateness < get_window(rounds[-1].settings.round) + ARRIVAL_GRACE:
+                return await self._ping_workers()
+        return WorkerHealth()

@@ -1,12 +1,12 @@
 """A node's report for the schedule, and the merging of reports. Times are passed in."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from statistics import median_high, median_low
 
-from petrel.metadata.rounds.schedule import Observation
+from petrel.metadata.rounds.schedule import RETRY_TIME, Observation
 from petrel.protocol.settings import MAX_DURATION_SECONDS
 from petrel.server.methods.nodes import ScheduleReport
 
@@ -14,6 +14,8 @@ MIN_OUTAGE_SECONDS = 2.0
 """Shorter interruptions, such as an etcd election, only delay the uploads in progress."""
 UNKNOWN_SECONDS = float(MAX_DURATION_SECONDS)
 """No window is longer."""
+FAILOVER_TIME = timedelta(seconds=10)
+"""The time in which the SDK gives up an unresponsive node and reaches another."""
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,10 @@ class ServiceHistory:
         self.recovered_at = 0.0
         self.outage_seconds = UNKNOWN_SECONDS
         self._served_at = -UNKNOWN_SECONDS
+
+    def get_gap_seconds(self, now: float) -> float:
+        """Return the time since the last service, or 0 before the first."""
+        return now - self._served_at if self.recovered_at else 0.0
 
     def record_service(self, now: float) -> None:
         if (gap_seconds := now - self._served_at) > MIN_OUTAGE_SECONDS:
@@ -53,6 +59,23 @@ def select_clock_offset(
     low, high = median_low(offsets), median_high(offsets)
     offset = low if previous is None else min(max(previous, low), high)
     return high if offset < min_offset <= high else offset
+
+
+def find_faulty_nodes(
+    reports: Mapping[int, ReceivedReport], round_age_seconds: float, now: float
+) -> set[int]:
+    """Return the nodes at which a site of the open round may have lost FAILOVER_TIME.
+
+    That site is on its way to another node, or has an upload that knows nothing of the lost time.
+    """
+    has_uploads = any(entry.report.has_uploads for entry in reports.values())
+    max_age = RETRY_TIME if has_uploads else FAILOVER_TIME
+    return {
+        index
+        for index, entry in reports.items()
+        if (age_seconds := entry.report.fault_age_seconds) is not None
+        and age_seconds + now - entry.received_at < min(max_age.total_seconds(), round_age_seconds)
+    }
 
 
 def merge_reports(

@@ -256,7 +256,7 @@ class Screener:
             sealed = await self._peers.call(node_index, SCREEN_FINDING, request)
             voters.screenings[index] = self.worker.unseal_screening(round_.number, sealed)
 
-        nodes = self._peers.list_operational_nodes()
+        nodes = self._peers.list_fit_nodes()
         placement = self._planner.get_plan(round_).placement.findings
         await dispatch_jobs(
             indices, nodes, placement, len(indices), screen_finding, placement.is_owner_or_standby

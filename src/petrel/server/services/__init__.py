@@ -67,7 +67,9 @@ class Services(TaskServices):
             self.catalog.blob_reconciler,
             self._count_repairs,
             core.fragments,
-            HungDiskMonitor(peers, core.data.temporary_path, core.byte_workers.fetch_commit_time),
+            HungDiskMonitor(
+                peers, core.fragments.store.directory, core.byte_workers.fetch_commit_time
+            ),
             self._describe_step_failure,
             data_path,
             directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH).get_expiry,

@@ -4,6 +4,7 @@ The bytes of an attempt never pass through here. One byte worker writes them (`w
 """
 
 import asyncio
+import math
 import secrets
 import time
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -19,7 +20,6 @@ from petrel.metadata.records import Attempt, ProxySet, Round, Site
 from petrel.metadata.rounds import attempts
 from petrel.metadata.rounds.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
-from petrel.metadata.rounds.schedule import RETRY_TIME
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
     ApiError,
@@ -163,14 +163,17 @@ class Gateway:
         return self._activity.waiting_count if self._attempts else 0
 
     async def measure_activity(self) -> UploadActivity:
-        """An attempt that the cluster has lost counts as delayed by RETRY_TIME."""
+        """An attempt that the cluster has lost holds the close for RETRY_TIME from its loss."""
         activity, snapshot = await self._poll_writers(), self._store.snapshot
         if not migrations.is_current(snapshot):
             return activity
         self._record_orphans(snapshot)
+        if (status := self._peers.statuses.get(self._peers.node_index)) and status.withdrawal_cause:
+            # A hung disk can block a session and the mirror for good. As for a dead node, the
+            # close waits for the sites that etcd's records name.
+            return UploadActivity()
         if self._lost_attempts.find_awaited_retries(snapshot, time.monotonic()):
-            wait_seconds = max(activity.max_wait_seconds or 0, RETRY_TIME.total_seconds())
-            return UploadActivity(activity.waiting_count, wait_seconds, activity.oldest_body_at)
+            return activity._replace(max_wait_seconds=math.inf)
         return activity
 
     def record_outage(self, started_at: float) -> None:
