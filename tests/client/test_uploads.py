@@ -71,6 +71,11 @@ def test_chunks_shrink_below_a_size_limit_without_413(
         assert client.upload_predictions(PREDICTIONS).site == credentials.name
 
 
+@pytest.mark.parametrize(("seconds", "expected_mib"), [(-1, 8), (0.1, 8), (1, 4), (2, 2), (9, 2)])
+def test_chunks_grow_until_they_take_two_seconds(seconds, expected_mib):
+    assert upload_transfer.grow_chunk_size(2**21, seconds) == expected_mib * 2**20
+
+
 def test_upload_is_saved_once_per_round(network, credentials):
     with Client(credentials) as client:
         assert client.get_receipt(network.get_round_number()) is None

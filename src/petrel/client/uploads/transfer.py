@@ -26,8 +26,9 @@ MIN_CHUNK_BYTES = 2**16
 INITIAL_CHUNK_BYTES = 2**20
 """The default request size limit of nginx."""
 MAX_CHUNK_BYTES = 2**24
-FAST_CHUNK_SECONDS = 0.5
-"""A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
+TARGET_CHUNK_SECONDS = 2.0
+"""The link idles between chunks, but a buffering proxy loses the whole chunk at a cut."""
+MAX_CHUNK_GROWTH = 4
 COMMIT_POLL_SECONDS = 0.2
 MIN_BUSY_SECONDS = 1.0
 MAX_MOVE_COUNT = 2
@@ -65,6 +66,12 @@ class UploadRecord(msgspec.Struct, frozen=True):
     """The body's salt. Release 0.4.0 stored it only in the site's enrolment."""
     source_sha256: str | None = None
     """PreparedUpload.source_sha256, which release 0.5.0 did not record."""
+
+
+def grow_chunk_size(chunk_size: int, link_seconds: float) -> int:
+    """Return the next size, after the link has carried `chunk_size` bytes in `link_seconds`."""
+    factor = TARGET_CHUNK_SECONDS / max(link_seconds, TARGET_CHUNK_SECONDS / MAX_CHUNK_GROWTH)
+    return max(INITIAL_CHUNK_BYTES, int(chunk_size * max(1, factor)))
 
 
 class UploadTransfer:
@@ -178,11 +185,11 @@ class UploadTransfer:
                 return response.body
             previous, progress = progress, response.decode(UploadProgress)
             self._last_wait_seconds = wait_seconds = progress.wait_seconds - previous.wait_seconds
-            is_fast = time.monotonic() - started_at - wait_seconds < FAST_CHUNK_SECONDS
-            chunk_size = max(INITIAL_CHUNK_BYTES, 4 * chunk_size if is_fast else chunk_size)
+            chunk_size = grow_chunk_size(chunk_size, time.monotonic() - started_at - wait_seconds)
 
     def _reduce_chunk_size(self, chunk: range) -> None:
-        self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
+        min_size = INITIAL_CHUNK_BYTES if len(chunk) > INITIAL_CHUNK_BYTES else 0
+        self._max_chunk_size = max(MIN_CHUNK_BYTES, min_size, len(chunk) // MAX_CHUNK_GROWTH)
 
     def _get_upload_path(self) -> str:
         return f"/v1/rounds/{self.record.round}/uploads/{self.record.upload_id}"
