@@ -1,6 +1,7 @@
 """The order of the endpoints by distance. tests/faults/test_regions.py has real delays."""
 
 import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +10,8 @@ from petrel.client.network import distances
 from petrel.client.network.distances import Distances
 from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
+from petrel.client.uploads.body import BufferedBody
+from petrel.client.uploads.transfer import UploadRecord, UploadTransfer
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode
 
@@ -111,3 +114,21 @@ def test_site_keeps_a_slow_node_if_the_other_near_ones_fail(tmp_path, measured_h
     for endpoint in failing:
         endpoint.failure_count = 1
     assert [transport.call_with_retries(lambda endpoint: endpoint) for _ in range(2)] == [slow] * 2
+
+
+def test_upload_leaves_a_region_after_two_long_queues_and_then_returns(tmp_path, measured_hosts):
+    transport, called_hosts = create_transport(tmp_path), []
+
+    def send_once(endpoint, *arguments, **options):
+        called_hosts.append(endpoint.host)
+        if endpoint.host in HOSTS[:3]:
+            endpoint.slow_until = math.inf
+            raise ProblemError(ErrorCode.UPLOAD_QUEUED, "queued", 429, {})
+        return SimpleNamespace(status=200, body=b"receipt")
+
+    transport.send_once = send_once
+    transfer = UploadTransfer(transport, BufferedBody(b""), UploadRecord("key", "set", ""), id, id)
+    assert transfer.send_body(1) == b"receipt"
+    assert [host in HOSTS[:3] for host in called_hosts] == [True, True, False]
+    [unused_host] = set(HOSTS[:3]) - set(called_hosts)
+    assert transport.call_with_retries(lambda endpoint: endpoint.host) == unused_host

@@ -306,6 +306,14 @@ class Transport:
         candidates = (e for e in self.endpoints if e.rank <= endpoint.rank and not e.failure_count)
         return next((e for e in candidates if not e.is_slow), None) if endpoint.is_slow else None
 
+    def prefer_distant_endpoint(self) -> None:
+        """Use another region until `end_failover`, if it has a node that is not slow or failing."""
+        self._sort_endpoints(lambda e: e.rank != 1 or e.is_slow or e.failure_count > 0)
+
+    def end_failover(self) -> None:
+        """Have the next call return to the nearest nodes."""
+        self._failback_at = -math.inf
+
     def list_hedged_endpoints(self) -> list[Endpoint]:
         """Return the endpoints with a distant one second, which survives the first's region."""
         first, *others = self.endpoints

@@ -23,7 +23,7 @@ from petrel.client.errors import (
 from petrel.client.network.background import run_in_background
 from petrel.client.network.download import StartedDownload, build_move_headers
 from petrel.client.network.endpoint import Endpoint
-from petrel.client.network.outages import FIRST_REPORT_SECONDS, OutageReporter
+from petrel.client.network.outages import FIRST_REPORT_SECONDS, OutageBackoff, OutageReporter
 from petrel.client.network.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import (
@@ -91,7 +91,7 @@ class ManifestWaiter:
         self._started_at: dict[Endpoint, float] = {}
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
-        self._reporter = OutageReporter()
+        self._reporter, self._backoff = OutageReporter(), OutageBackoff()
         self._abandonment: str | None = None
         self._wait_reason: str | None = None
         self._logged_reason: str | None = None
@@ -144,6 +144,8 @@ class ManifestWaiter:
 
     def _start_polls(self, deadline: float) -> float:
         """Start the missing polls; return when the backoff of another endpoint ends."""
+        if time.monotonic() < self._backoff.retry_at < deadline:
+            return self._backoff.retry_at
         next_start_at = math.inf
         for endpoint in self._transport.list_hedged_endpoints():
             if self._after_version is None and self._polls:
@@ -206,7 +208,7 @@ class ManifestWaiter:
             return None
         self._errors.pop(endpoint, None)
         self._transport.follow_endpoint_list(endpoint)
-        self._reporter = OutageReporter()
+        self._reporter, self._backoff = OutageReporter(), OutageBackoff()
         endpoint.failure_count = self._failure_counts[endpoint] = 0
         self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
         return served if is_usable else None
@@ -239,6 +241,7 @@ class ManifestWaiter:
         if time.monotonic() - self._started_at[endpoint] > MIN_POLL_SECONDS:
             endpoint.failure_count = 0
         self._transport.record_failure(endpoint, error)
+        self._backoff.record_failure(error.status, self._started_at[endpoint])
 
     def _poll_node(
         self, endpoint: Endpoint, after_version: int | None, poll_seconds: int, include_patch: bool

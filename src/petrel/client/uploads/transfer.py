@@ -13,6 +13,7 @@ from petrel.client.network.download import ProgressCallback
 from petrel.client.network.endpoint import Endpoint, Response
 from petrel.client.network.transport import (
     QUEUED_RESPONSE_TIMEOUT_SECONDS,
+    REGION_FAILURE_COUNT,
     UPLOAD_PROBE_FACTOR,
     Transport,
 )
@@ -31,7 +32,7 @@ TARGET_CHUNK_SECONDS = 2.0
 MAX_CHUNK_GROWTH = 4
 COMMIT_POLL_SECONDS = 0.2
 MIN_BUSY_SECONDS = 1.0
-MAX_MOVE_COUNT = 2
+MAX_MOVE_COUNT = 3
 """From one node's queue to the end of another's."""
 FAILED_ATTEMPT_CODES = {
     ErrorCode.BODY_TOO_LARGE,
@@ -120,8 +121,12 @@ class UploadTransfer:
                 self._send_remainder, get_progress=lambda: self._offset + self._deferral_count
             )
             if document is not None:
+                if self._move_count >= REGION_FAILURE_COUNT:
+                    self._transport.end_failover()
                 return document
             self._move_count += 1
+            if self._move_count == REGION_FAILURE_COUNT:  # The whole region may be overloaded.
+                self._transport.prefer_distant_endpoint()
 
     def _send_remainder(self, endpoint: Endpoint) -> bytes | None:
         """Return None to leave the queue of a slow node. The transport then prefers another."""
