@@ -1,7 +1,9 @@
 """A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Awaitable, Callable
 from datetime import datetime
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -13,7 +15,7 @@ from petrel.aggregation.collusion_scan.scan import get_max_limited_counts
 from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.aggregation.levels import Mask
 from petrel.aggregation.state import State, select_least_released_cells
-from petrel.etcd.store import MetadataStore
+from petrel.etcd.store import MAX_OPTIMISTIC_AGE_SECONDS, MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.cluster.epochs import Acknowledgements
@@ -58,6 +60,8 @@ from petrel.server.publishing.statistics_exchange import Sources, StatisticsExch
 from petrel.server.publishing.teacher_assembly import describe_files
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.server.stage_timer import StageTimer
+
+Result = TypeVar("Result")
 
 MAX_SYNC_ATTEMPTS = 3
 
@@ -111,7 +115,7 @@ class Publisher:
             digests.files["residuals"],
             manifest.parent_version,
         )
-        await self._store.run_transaction(
+        await self._store.run_optimistic_transaction(
             publication.publish_teacher, version, digests.parent_state_sha256, acknowledgements
         )
         timer.end_stage("commit")
@@ -130,8 +134,8 @@ class Publisher:
         least_released = spawn_task(self._select_least_released_cells(workspace, parent_version))
         sources, analyses = await self._collect_analyses(workspace, parent_version, {})
         timer.end_stage("statistics")
-        statistics, sha256, acknowledgements = await self._statistics.distribute_statistics(
-            workspace, sources, analyses, early_copies
+        statistics, sha256, acknowledgements = await self._overlap_with_read(
+            self._statistics.distribute_statistics(workspace, sources, analyses, early_copies)
         )
         timer.end_stage("statistics_distribution")
         key = BuildKey(number, parent_version, sha256, ALGORITHM_VERSION)
@@ -146,13 +150,23 @@ class Publisher:
                 )
                 timer.end_stage("statistics")
             # A node may have changed its epoch during the scan.
-            _, sha256, acknowledgements = await self._statistics.distribute_statistics(
-                workspace, sources, analyses, {}
+            _, sha256, acknowledgements = await self._overlap_with_read(
+                self._statistics.distribute_statistics(workspace, sources, analyses, {})
             )
             timer.end_stage("statistics_distribution")
-        return await self._store.run_transaction(
+        return await self._store.run_optimistic_transaction(
             publication.record_statistics, number, parent_version, sha256, acknowledgements, scan
         )
+
+    async def _overlap_with_read(self, stage: Awaitable[Result]) -> Result:
+        """Confirm the quorum during `stage`, so that the commit after it needs no read."""
+        if self._store.read_age_seconds < MAX_OPTIMISTIC_AGE_SECONDS / 2:
+            return await stage
+        read = spawn_task(self._store.read_snapshot())
+        result = await stage
+        if self._store.read_age_seconds >= MAX_OPTIMISTIC_AGE_SECONDS:
+            await asyncio.wait([read])  # After an error, the commit reads again.
+        return result
 
     async def _collect_analyses(
         self,
@@ -253,7 +267,7 @@ class Publisher:
         for attempt_index in range(MAX_SYNC_ATTEMPTS):
             await self._combine_shards(workspace, key, shards, should_resend=attempt_index > 0)
             timer.end_stage("shards")
-            outcomes = await self._sync_teacher(key, membership)
+            outcomes = await self._overlap_with_read(self._sync_teacher(key, membership))
             timer.end_stage("sync")
             if digests := find_agreement(outcomes, copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass, field
 from math import ceil
 from typing import TypeVar, TypeVarTuple
 
@@ -65,6 +65,8 @@ class RoundWorkspace:
     planner: RoundPlanner
     tiles: TileReader
     budget: ResourceBudget
+    prediction: InitVar["RoundWorkspace | None"] = None
+    """An earlier workspace of the round. If it has the same inputs, its work is reused."""
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
     received_analyses: TaskCache[AnalysisSource, bytes] = field(default_factory=TaskCache)
     statistics_writes: TaskCache[tuple[AnalysisSource, ...], BlobName] = field(
@@ -80,10 +82,14 @@ class RoundWorkspace:
     scan_progress: ScanProgress | None = None
     is_evicted: bool = False
 
-    def __post_init__(self) -> None:
+    def __post_init__(self, prediction: "RoundWorkspace | None") -> None:
         round_, budget = self.closed.round, self.budget
         self.plan = self.planner.get_plan(round_)
-        self._uploads = UploadSet(
+        uploads: UploadSet | None = None
+        if prediction and self.closed.has_inputs_of(prediction.closed):
+            self.analyses = prediction.analyses
+            uploads = prediction._uploads if prediction.plan is self.plan else None
+        self._uploads: UploadSet = uploads or UploadSet(
             [self.planner.describe_upload(round_, u) for u in self.closed.uploads],
             self.plan.placement,
         )
@@ -212,10 +218,7 @@ class Workspaces:
                 assembly.close()
 
     def _create_workspace(self, closed: ClosedRound) -> RoundWorkspace:
-        workspace = RoundWorkspace(closed, self._planner, self._tiles, self._budget)
-        if self._prediction and closed.has_inputs_of(self._prediction.closed):
-            workspace.analyses = self._prediction.analyses
-        return workspace
+        return RoundWorkspace(closed, self._planner, self._tiles, self._budget, self._prediction)
 
     def _is_needed(self, number: int, state: RoundState) -> bool:
         round_ = find_active_round(self._store.snapshot)
