@@ -10,11 +10,14 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from petrel.protocol.tcp_info import TcpInfo, read_tcp_info
-from petrel.rpc import failure_detector
+from petrel.provisioning.node_addresses import plan_addresses
+from petrel.rpc import failure_detector, peers
 from petrel.rpc.client import PeerTimeoutError
 from petrel.rpc.failure_detector import FailureDetector, SilentPeerError
 from petrel.server.byte_workers import pool
 from petrel.server.processes.channel import WorkerLostError
+from tests.metadata.member_cluster import create_peer_certificates
+from tests.server.test_peers import create_peers, create_status
 
 TIMEOUT_SECONDS = 120
 
@@ -78,6 +81,57 @@ async def test_late_main_process_is_awaited_while_its_workers_reply(
     detector, _ = create_detector(call_peer, control_info, 0.1, data_age_seconds)
     with pytest.raises(SilentPeerError) if is_failed else nullcontext():
         assert await detector.exchange_status(None, lambda: -math.inf) == "status"
+
+
+async def test_retransmissions_do_not_count_while_the_own_link_is_loaded():
+    detector, control = create_detector(None, TcpInfo(retransmission_count=2), math.inf)
+    closed_states = []
+
+    def is_link_loaded():
+        closed_states.append(control.close.called)
+        return len(closed_states) <= 2
+
+    detector._is_link_loaded = is_link_loaded
+    await detector._check_machine(lambda: -math.inf)
+    assert len(closed_states) > 2 and not any(closed_states) and control.close.called
+
+
+@pytest.mark.parametrize(
+    ("is_link_loaded", "contact_time", "max_lateness_seconds", "is_failed"),
+    [
+        pytest.param(True, math.inf, math.inf, False, id="own-link-congested"),
+        pytest.param(True, -math.inf, math.inf, True, id="dead"),
+        pytest.param(True, math.inf, -1, True, id="partial-partition-under-load"),
+        pytest.param(False, math.inf, math.inf, True, id="partial-partition"),
+    ],
+)
+async def test_loaded_node_awaits_a_peer_that_other_nodes_hear(
+    monkeypatch, is_link_loaded, contact_time, max_lateness_seconds, is_failed
+):
+    monkeypatch.setattr(failure_detector, "MAX_LATENESS_SECONDS", max_lateness_seconds)
+    call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
+    detector, _ = create_detector(call_peer, TcpInfo(), math.inf)
+    detector._is_link_loaded = lambda: is_link_loaded
+    detector._get_relayed_contact_time = lambda _: contact_time
+    with pytest.raises(SilentPeerError) if is_failed else nullcontext():
+        assert await detector.exchange_status(None, lambda: -math.inf) == "status"
+
+
+def test_status_relays_recent_contacts_but_no_hearsay(tmp_path, monkeypatch):
+    monkeypatch.setattr(peers, "time", clock := Mock())
+    addresses, certificates = (
+        plan_addresses(["localhost"] * 4, 7000),
+        create_peer_certificates(tmp_path),
+    )
+    observer, witness = (create_peers(index, addresses, certificates) for index in range(2))
+    for now, index in [(90, 3), (99.5, 2), (100, 1)]:
+        clock.monotonic.return_value = now
+        witness._record_status(create_status(index))
+    observer._record_status(create_status(0))
+    observer._record_status(witness._create_own_status())
+    contact_times = list(map(observer.get_relayed_contact_time, (1, 2, 3)))
+    assert contact_times == [-math.inf, 99.5, -math.inf]
+    assert 2 not in observer._create_own_status().contact_ages
 
 
 async def test_hung_or_lost_worker_neither_hides_progress_nor_blocks_the_answer(monkeypatch):

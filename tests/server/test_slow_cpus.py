@@ -89,7 +89,8 @@ def create_peer_statuses(count, cores=6.0, first_index=1, **fields):
 def list_verdicts(detector, times, usage, peers=None, is_round_active=True, voter_count=27):
     peers, verdicts = create_peer_statuses(26) if peers is None else peers, []
     for now in times:
-        detector.update_state(OWN_POOL_ID, usage, peers, voter_count, is_round_active, now)
+        own = CpuSupply(usage.available_cores, OWN_POOL_ID, 8, usage.available_cores)
+        detector.update_state(own, usage, peers, voter_count, is_round_active, now)
         verdicts.append(detector.is_slow)
     return verdicts
 
@@ -149,6 +150,23 @@ def test_relieved_node_returns_after_the_round(published_at, cleared_at):
     assert verdicts == [now < cleared_at for now in range(2, 1000)]
 
 
+def test_short_episode_of_steal_time_displaces_no_slow_node(monkeypatch):
+    stolen_seconds = 0
+    monkeypatch.setattr(cpu_meter, "read_core_limit", lambda: math.inf)
+    monkeypatch.setattr(cpu_meter, "_read_cpu_seconds", lambda _: (0, idle_seconds, stolen_seconds))
+    meter, detector, verdicts = CpuMeter(8, list), SlowCpuDetector(0, 8), []
+    # Two nodes are slow, and have just had a good moment.
+    peers = [create_status(i, cpu=CpuSupply(6, i, 8, 3), has_slow_cpu=True) for i in (25, 26)]
+    peers += create_peer_statuses(24)
+    for now in range(120):
+        stolen_seconds += 7 * (now > 0)
+        idle_seconds = 8 * now - stolen_seconds
+        meter.record_sample(now)
+        detector.update_state(meter.get_supply(), meter.usage, peers, 27, True, now)
+        verdicts.append(detector.is_slow)
+    assert not any(verdicts[:30]) and all(verdicts[60:])
+
+
 def test_slow_node_returns_at_once_if_the_others_need_it():
     list_verdicts(detector := SlowCpuDetector(0, 8), [0, 1], LOADED)
     assert list_verdicts(detector, [2], LOADED, create_peer_statuses(14)) == [True]
@@ -162,7 +180,7 @@ def test_only_the_slowest_nodes_keep_the_verdict(voter_count, expected_indices):
 
     def exchange_statuses(now):
         statuses = [
-            create_status(i, cpu=CpuSupply(cores[i], i), has_slow_cpu=detector.is_slow)
+            create_status(i, cpu=CpuSupply(cores[i], i, 8, cores[i]), has_slow_cpu=detector.is_slow)
             for i, detector in enumerate(detectors)
         ]
         for i, detector in enumerate(detectors):

@@ -90,3 +90,4 @@ def test_stall_at_the_start_of_a_burst_does_not_make_a_loaded_link_slow(
         monitor.update_state(has_caught_up=True)
         states.append(monitor.is_slow)
     assert states == [False, False, False, is_slow]
+    assert peers.is_link_loaded != is_slow

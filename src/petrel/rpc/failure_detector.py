@@ -7,9 +7,13 @@ process that is paused or hung is found later, by the timeout of the status exch
 A burst of uploads can delay or drop the packets of the control connection for seconds. Neither
 signal then counts while the peer acknowledges fragments (journal/simultaneous-burst.md). A burst
 also makes a peer's event loop late, which is no failure while its byte workers still reply.
+
+While this node's own link is loaded, that link is the likeliest cause of lost packets. They then
+do not count, and neither does a status timeout while other nodes still hear from the peer.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -33,7 +37,7 @@ MAX_CONGESTION_SECONDS = 10.0
 MAX_REPLY_AGE_SECONDS = 1.5
 """At a status timeout, so the reply is younger than the request."""
 MAX_LATENESS_SECONDS = 5.0
-"""After this time, a main process counts as hung even if its byte workers reply."""
+"""After this time, a silent peer has failed even if its byte workers or third nodes reach it."""
 CHECK_INTERVAL_SECONDS = 0.1
 LATE_REPLY_SECONDS = 0.02
 BULK_PROBE_INTERVAL_SECONDS = 2.0
@@ -59,12 +63,16 @@ class FailureDetector:
         has_fragment_connection: ConnectionQuery,
         control: Connection,
         bulk: Connection,
+        is_link_loaded: Callable[[], bool] = lambda: False,
+        get_relayed_contact_time: Callable[[int], float] = lambda _: -math.inf,
     ) -> None:
         self.has_lost_packets = False
         """Whether retransmission timeouts, which no load on a process causes, ended the link."""
         self._transport = transport
         self._node_index = node_index
         self._has_fragment_connection = has_fragment_connection
+        self._is_link_loaded = is_link_loaded
+        self._get_relayed_contact_time = get_relayed_contact_time
         self._control = control
         self._bulk = bulk
         self._bulk_probe: asyncio.Task[None] | None = None
@@ -112,7 +120,8 @@ class FailureDetector:
         def is_suspected() -> bool:
             heard_at = max(get_last_contact_time(), self._bulk.received_at)
             return (
-                self._control.read_tcp_info().retransmission_count >= MAX_RETRANSMISSION_COUNT
+                not self._is_link_loaded()
+                and self._control.read_tcp_info().retransmission_count >= MAX_RETRANSMISSION_COUNT
                 and time.monotonic() - heard_at > MIN_SILENCE_SECONDS
             )
 
@@ -126,7 +135,7 @@ class FailureDetector:
             self._control.close()
 
     async def _is_peer_delayed(self, offset: int, silent_seconds: float) -> bool:
-        """Return whether the fragment connections explain a status timeout.
+        """Return whether other nodes or the fragment connections explain a status timeout.
 
         The kernel of a paused peer would have acknowledged the request at byte `offset`, and its
         workers would not reply.
@@ -134,6 +143,10 @@ class FailureDetector:
         is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
         may_be_congested = is_in_flight and silent_seconds < MAX_CONGESTION_SECONDS
         may_be_late = silent_seconds < MAX_LATENESS_SECONDS
+        if may_be_late and self._is_link_loaded():
+            heard_at = self._get_relayed_contact_time(self._node_index)
+            if time.monotonic() - heard_at < MAX_REPLY_AGE_SECONDS:
+                return True
         return (may_be_congested or may_be_late) and await self._has_fragment_connection(
             self._node_index,
             lambda info: (

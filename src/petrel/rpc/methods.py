@@ -51,6 +51,8 @@ class CpuSupply(NamedTuple):
     available_cores: float = 0
     pool_id: int = 0
     core_count: int = 0
+    mean_cores: float = 0
+    """The moving average of `available_cores`."""
 
 
 class NodeStatus(Struct, frozen=True, array_like=True):
@@ -79,6 +81,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     cpu: CpuSupply = CpuSupply()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
+    contact_ages: dict[int, int] = {}
+    """By peer, the milliseconds since its last status reached the node, if that was recent."""
     upload_queue_seconds: float = 0
     """The estimated wait of a new upload for its admission."""
 

@@ -19,7 +19,12 @@ from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.connection import Connection
-from petrel.rpc.failure_detector import ConnectionQuery, FailureDetector, SilentPeerError
+from petrel.rpc.failure_detector import (
+    MAX_REPLY_AGE_SECONDS,
+    ConnectionQuery,
+    FailureDetector,
+    SilentPeerError,
+)
 from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
     EXCHANGE_STATUS,
@@ -55,6 +60,8 @@ class Peers(PeerTransport):
         """Those whose last connection attempt failed at once, as with a stopped process."""
         self.has_fragment_connection: ConnectionQuery = lambda *_: asyncio.sleep(0, False)
         """A node replaces it with the function that asks its byte workers."""
+        self.is_link_loaded = False
+        """Whether this node's own traffic may delay or drop the packets of its connections."""
         self._retained_holders: set[int] = set()
         """Nodes whose status is overdue, but whose byte workers still reply to this node's."""
         self._contact_times: dict[int, float] = {}
@@ -81,7 +88,7 @@ class Peers(PeerTransport):
                 self._record_status(status)
                 if status.round_trip_seconds is not None:
                     self._links.record_round_trip(status.node_index, status.round_trip_seconds)
-            return self.statuses[self.node_index]
+            return self._create_own_status()
 
         self.register_call(EXCHANGE_STATUS, answer_status)
         self.register_call(EXCHANGE_NODE_LIST, self._adopt_node_list)
@@ -241,11 +248,17 @@ class Peers(PeerTransport):
             detector, is_silent = None, False
             try:
                 with ExitStack() as cleanup:
-                    connections = await self._connect_and_record_refusal(node_index, cleanup)
-                    for connection in connections:
+                    control, bulk = await self._connect_and_record_refusal(node_index, cleanup)
+                    for connection in (control, bulk):
                         connection.report_loss = self._exchange_requests[node_index].set
                     detector = FailureDetector(
-                        self, node_index, self.has_fragment_connection, *connections
+                        self,
+                        node_index,
+                        self.has_fragment_connection,
+                        control,
+                        bulk,
+                        lambda: self.is_link_loaded,
+                        self.get_relayed_contact_time,
                     )
                     reason = await self._exchange_statuses(node_index, detector)
             except SilentPeerError:
@@ -325,7 +338,7 @@ class Peers(PeerTransport):
                         await is_requested.wait()
                 continue
             is_requested.clear()
-            started_at, own = time.monotonic(), self.statuses[self.node_index]
+            started_at, own = time.monotonic(), self._create_own_status()
             status = await detector.exchange_status(
                 replace(own, round_trip_seconds=self._links.round_trip_seconds.get(node_index)),
                 lambda: self._contact_times.get(node_index, 0),
@@ -342,6 +355,24 @@ class Peers(PeerTransport):
                 self._links.record_round_trip(node_index, seconds)
             self._record_status(status)
         return "connection closed"
+
+    def _create_own_status(self) -> NodeStatus:
+        now = time.monotonic()
+        ages = {
+            index: round(1000 * (now - contact_time))
+            for index, contact_time in self._contact_times.items()
+            if now - contact_time < MAX_REPLY_AGE_SECONDS
+        }
+        return replace(self.statuses[self.node_index], contact_ages=ages)
+
+    def get_relayed_contact_time(self, node_index: int) -> float:
+        """Return when a third node last got a status from the node, as far as this one knows."""
+        contact_times = (
+            self._contact_times[index] - status.contact_ages[node_index] / 1000
+            for index, status in self.statuses.items()
+            if index != node_index and node_index in status.contact_ages
+        )
+        return max(contact_times, default=-math.inf)
 
     def _record_status(self, status: NodeStatus) -> bool:
         """Return whether the view has changed."""

@@ -84,7 +84,7 @@ class FitnessMonitor:
     def _update_cpu_state(self, is_round_active: bool, now: float) -> None:
         peers, usage, was_slow = self._peers, self.cpu_meter.usage, self.has_slow_cpu
         self._slow_cpu.update_state(
-            self.cpu_meter.get_supply().pool_id,
+            self.cpu_meter.get_supply(),
             usage,
             peers.list_substitutes(),
             len(peers.registry.node_list.voters),

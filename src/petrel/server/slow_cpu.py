@@ -6,7 +6,7 @@ The verdict only moves work to them. journal/slow-cpus.md explains the threshold
 import math
 from collections.abc import Collection
 
-from petrel.rpc.methods import NodeStatus
+from petrel.rpc.methods import CpuSupply, NodeStatus
 from petrel.server.cpu_meter import CpuUsage
 
 MIN_SLOWDOWN_FACTOR = 2
@@ -21,6 +21,8 @@ DOWNLOAD_HOLD_SECONDS = 30
 """From the end of a round's publication."""
 MAX_HOLD_SECONDS = 900
 NODES_PER_SLOW_NODE = 12
+DISPLACEMENT_FACTOR = 1.5
+"""A node takes the verdict from another only if it is this much slower: each move costs data."""
 
 
 class SlowCpuDetector:
@@ -41,7 +43,7 @@ class SlowCpuDetector:
 
     def update_state(
         self,
-        pool_id: int,
+        own: CpuSupply,
         usage: CpuUsage,
         peers: Collection[NodeStatus],
         voter_count: int,
@@ -55,7 +57,8 @@ class SlowCpuDetector:
         cores = sorted(
             cpu.available_cores
             for cpu in (status.cpu for status in fit_peers)
-            if cpu.pool_id != pool_id and cpu.available_cores >= MIN_PEER_FRACTION * cpu.core_count
+            if cpu.pool_id != own.pool_id
+            and cpu.available_cores >= MIN_PEER_FRACTION * cpu.core_count
         )
         self.peer_cores = cores[-quorum_size] if len(cores) >= quorum_size else 0
         is_loaded = is_round_active and usage.used_cores >= MIN_LOADED_FRACTION * available
@@ -73,13 +76,11 @@ class SlowCpuDetector:
         self.is_slow = (
             (is_confirmed or (self.is_slow and now < self._held_until))
             and len(fit_peers) >= quorum_size
-            and self._count_slower_nodes(available, peers) < max_slow_count
+            and self._count_slower_nodes(own.mean_cores, peers) < max_slow_count
         )
 
     def _count_slower_nodes(self, cores: float, peers: Collection[NodeStatus]) -> int:
-        """Among those with the verdict. A node takes another's only if it is much slower."""
-        factor = 1 if self.is_slow else MIN_SLOWDOWN_FACTOR
+        """Among those with the verdict. Steal time comes and goes, so the means are compared."""
+        factor = 1 if self.is_slow else DISPLACEMENT_FACTOR
         own_key = factor * cores, self._node_index
-        return sum(
-            s.has_slow_cpu and (s.cpu.available_cores, s.node_index) < own_key for s in peers
-        )
+        return sum(s.has_slow_cpu and (s.cpu.mean_cores, s.node_index) < own_key for s in peers)

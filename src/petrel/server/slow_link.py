@@ -7,7 +7,7 @@ import psutil
 import structlog
 
 from petrel.rpc.peers import Peers
-from petrel.rpc.slow_links import MIN_SLOW_QUALITY, SlowLinkDetector
+from petrel.rpc.slow_links import MIN_LOADED_BYTES_PER_SECOND, MIN_SLOW_QUALITY, SlowLinkDetector
 
 SLOW_LINK_REASON = (
     "The node has a slow, distant or flapping link, so the other nodes do its work. It returns "
@@ -24,6 +24,7 @@ class SlowLinkMonitor:
         self._detector = SlowLinkDetector()
         self._traffic_sample: tuple[float, int, int] | None = None
         self._bytes_per_second = 0.0
+        self._is_delayed = False
 
     @property
     def is_slow(self) -> bool:
@@ -32,18 +33,17 @@ class SlowLinkMonitor:
     def update_state(self, has_caught_up: bool) -> None:
         """A node that is catching up congests its own link, and has no work to give up."""
         link, was_slow, now = self._peers.get_link_quality(), self.is_slow, time.monotonic()
-        # The rate needs two samples, and a stall before the first must not count as a slow period.
-        has_sample = self._traffic_sample is not None
-        if link.queue_seconds > MIN_SLOW_QUALITY.queue_seconds or (
+        self._measure_traffic(now)
+        self._peers.is_link_loaded = self._bytes_per_second >= MIN_LOADED_BYTES_PER_SECOND
+        # A stall before the first delayed measurement must not count as a slow period.
+        was_delayed = self._is_delayed
+        self._is_delayed = link.queue_seconds > MIN_SLOW_QUALITY.queue_seconds or (
             link.round_trip_seconds > MIN_SLOW_QUALITY.round_trip_seconds
-        ):
-            self._measure_traffic(now)
-        else:
-            self._traffic_sample, self._bytes_per_second = None, 0
+        )
         substitutes = self._peers.list_substitutes() if has_caught_up else []
         self._detector.update_state(
             link,
-            self._bytes_per_second if has_sample else math.inf,
+            self._bytes_per_second if was_delayed else math.inf,
             [status.link for status in substitutes],
             self._peers.quorum_size,
             len(self._peers.statuses) >= self._peers.quorum_size,

@@ -7,7 +7,7 @@ from petrel.placement.placement import Placement
 from petrel.protocol.settings import Redundancy
 from petrel.rpc.methods import NodeStatus
 
-MAX_SIZE_FACTOR = 1.1
+MAX_SIZE_FACTOR = 1.15
 """With fewer holders, a stripe has fewer data fragments, and so more bytes per slice."""
 
 
