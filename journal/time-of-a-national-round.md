@@ -59,3 +59,14 @@ version 1 was published 28 s after the close, and its teacher wait was 39 s.
 5. **The servers sent 1.25 to 1.31 times the needed teacher bytes,** including the repeats of the busy sites.
 6. **Probes outnumbered the work:** round 3 had 106,000 progress requests for 68,000 chunks, and 50,000 polls. Rounds 1
    to 4 logged 313 verdicts of an unreachable peer, although no node was down.
+
+## The first run of the new code: the question
+
+The changes since then act only with unequal machines, real links and gigabytes per node, which one machine lacks.
+
+1. Is a server with a third of its CPU found, and no healthy one, while all lose some time to other tenants?
+2. Which phase has the longest tail now, with and without that server, and what do the servers do meanwhile?
+3. Does a node that dies during a scan, and is excluded during the next burst, still cost minutes?
+
+The goal is defined on 27 servers of 8 cores, and fewer cannot store a round without a region. The sites get 48 machines of 2 cores,
+because the 36 above received 188 MB/s each, which is near their links' rate. The check gets one machine of 8 cores.
