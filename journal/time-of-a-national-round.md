@@ -70,3 +70,28 @@ The changes since then act only with unequal machines, real links and gigabytes 
 
 The goal is defined on 27 servers of 8 cores, and fewer cannot store a round without a region. The sites get 48 machines of 2 cores,
 because the 36 above received 188 MB/s each, which is near their links' rate. The check gets one machine of 8 cores.
+
+## The first run of the new code: results
+
+Commit 51229915 had the first versions of the CPU verdict, the caching during the burst, the faster statistics and the
+failover of uploads. It had no change to the downloads or the scan. Links carried 131 to 508 MB/s (mean 321), so these
+machines were faster than those above, and the rows do not compare directly. Each round had all 6,000 receipts, and each
+version equals the reference in 472,365 cells. The run cost 106 core-hours.
+
+| Round | Condition | Receipts: half, 99%, last | Statistics | Shards: half, 90%, last | Publication | Teacher wait |
+|---|---|---|---|---|---|---|
+| 1 | Version 1, of 22.5 MB | 44, 64, 72 | 1.5 | 35, 35, 36, after a scan of 26 s | 40 | 66 |
+| 2 | No fault; a patch of 2.9 MB | 44, 87, 91 | 1.3 | 2.6, 3.9, 5.6 | 6.0 | 10 |
+| 3 | From here on, node 1 has a third of its CPU; 6.6 MB | 43, 73, 78 | 1.2 | 2.5, 4.2, 6.5 | 7.2 | 16 |
+| 4 | Node 5 died in round 3's scan, and is excluded in this burst | 41, 79, 89 | 1.3 | 3.5, 9.9, 11 | 11 | 20 |
+| 5 | The rest of their region is killed at the close | 43, 67, 78 | 3.1 | 21, 25, 28 | 29 | 40 |
+
+1. **Slow servers need no injection.** Other tenants caused 19 verdicts besides the two on node 1, which was found 5 s
+   after its slowdown. Several servers were slow at once and in turn, so a design for one lasting straggler is not enough.
+2. **The dead node cost 4 s instead of 335.** The scan in which it died took 20 s, and its exclusion interrupted the
+   receipts for 5.1 s. Sites got 16,000 answers of 503, against 1.5 million.
+3. **The shards still had a tail of 3 to 7 s,** and took 25 s after the lost region. Version 1's selection took 20 s.
+4. **Nodes still took healthy peers for unreachable** 107 times in three rounds: 84 after a late status, and 23 after
+   retransmissions.
+
+I sampled the tunnel's outer interface, which counts only the sent bytes.
