@@ -1,6 +1,7 @@
 """Findings go to fit nodes, and idle standbys relieve a slow owner."""
 
 import asyncio
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -10,6 +11,7 @@ from petrel.placement.placement import Placement
 from petrel.server.publishing import dispatch, job_scheduler
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.round_jobs import RoundJobs
+from petrel.server.publishing.workspace import RoundWorkspace
 
 NODES, FINDINGS, SLOW_NODE = list(range(5)), range(20), 3
 PLACEMENT = Placement(create_first_membership(len(NODES))).findings
@@ -21,13 +23,17 @@ def disable_takeovers(monkeypatch):
     monkeypatch.setattr(job_scheduler, "TAKEOVER_DELAY_SECONDS", 3600)
 
 
-def create_workspace(core_count):
-    workspace = Mock(finding_placement=PLACEMENT, is_urgent=True)
+def create_workspace(core_count, holders=NODES):
+    """Half of the uploads are on `holders`, and the others on every node."""
+    workspace = Mock(finding_placement=PLACEMENT, is_urgent=True, **{"closed.uploads": range(20)})
+    workspace._uploads.rows_by_layout = {Mock(holders=h): range(10) for h in (holders, NODES)}
+    workspace._sample_holders = RoundWorkspace._sample_holders.func(workspace)
+    workspace.select_finding_nodes = partial(RoundWorkspace.select_finding_nodes, workspace)
     workspace.budget.core_count, workspace.plan.geometry.finding_count = core_count, len(FINDINGS)
     return workspace
 
 
-async def collect_analyses(fit_nodes, core_count, stalled_node=None):
+async def collect_analyses(fit_nodes, core_count, stalled_node=None, holders=NODES):
     """Return the node that supplied each finding, and the (node, finding) pairs of all calls."""
     calls = []
 
@@ -38,7 +44,8 @@ async def collect_analyses(fit_nodes, core_count, stalled_node=None):
     peers = Mock(call=call, list_fit_nodes=lambda: fit_nodes, list_operational_nodes=lambda: NODES)
     publisher = Publisher(Mock(), peers, *[Mock()] * 8)
     async with asyncio.timeout(60):
-        sources, _ = await publisher._collect_analyses(create_workspace(core_count), 1, {})
+        workspace = create_workspace(core_count, holders)
+        sources, _ = await publisher._collect_analyses(workspace, 1, {})
     return [source.node_index for source in sources], calls
 
 
@@ -63,15 +70,21 @@ async def test_results_that_exist_already_are_not_computed_again(monkeypatch):
     assert sorted(calls) == sorted((PLACEMENT.get_owner(index), index) for index in FINDINGS)
 
 
-async def test_unfit_node_is_sent_no_finding_and_starts_none():
-    fit_nodes = [node for node in NODES if node != SLOW_NODE]
-    _, calls = await collect_analyses(fit_nodes, 4)
-    assert {node for node, _ in calls} == set(fit_nodes)
+def test_node_that_lacks_samples_keeps_findings_whose_standbys_lack_them_too():
+    assert create_workspace(4, holders=[0, 1, 2]).select_finding_nodes(NODES) == NODES
+
+
+@pytest.mark.parametrize("is_fit", [False, True])
+async def test_node_that_is_unfit_or_lacks_samples_is_sent_no_finding_and_starts_none(is_fit):
+    other_nodes = [node for node in NODES if node != SLOW_NODE]
+    fit_nodes, holders = (NODES, other_nodes) if is_fit else (other_nodes, NODES)
+    _, calls = await collect_analyses(fit_nodes, 4, holders=holders)
+    assert {node for node, _ in calls} == set(other_nodes)
 
     own_findings = {}
     for node in NODES:
         jobs = RoundJobs(Mock(node_index=node, list_fit_nodes=lambda: fit_nodes), *[Mock()] * 6)
-        requests = jobs.list_own_analyses(create_workspace(4), 1)
+        requests = jobs.list_own_analyses(create_workspace(4, holders), 1)
         own_findings[node] = [request.finding_index for request in requests]
     assert own_findings[SLOW_NODE] == []
     assert sorted(index for indices in own_findings.values() for index in indices) == list(FINDINGS)

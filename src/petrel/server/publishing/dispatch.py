@@ -24,7 +24,7 @@ CACHED_SHARDS_TIMEOUT_SECONDS = 0.5
 
 
 async def dispatch_findings(
-    nodes: list[int],
+    fit_nodes: list[int],
     workspace: RoundWorkspace,
     findings: Collection[int],
     jobs_per_node: int,
@@ -38,6 +38,7 @@ async def dispatch_findings(
         workspace.finding_placement,
         time.monotonic() + STANDBY_DELAY_SECONDS,
     )
+    nodes = workspace.select_finding_nodes(fit_nodes)
     results: dict[int, Result] = {}
 
     def has_inputs(node_index: int, index: int) -> bool:

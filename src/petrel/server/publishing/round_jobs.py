@@ -59,10 +59,11 @@ logger = structlog.get_logger()
 
 
 def list_expected_sources(
-    workspace: RoundWorkspace, parent_version: int, nodes: list[int]
+    workspace: RoundWorkspace, parent_version: int, fit_nodes: list[int]
 ) -> tuple[AnalysisSource, ...]:
-    """Return which of `nodes` analyzes each finding, unless another takes it over."""
+    """Return which of `fit_nodes` analyzes each finding, unless another takes it over."""
     number, placement = workspace.closed.round.number, workspace.finding_placement
+    nodes = workspace.select_finding_nodes(fit_nodes)
     return tuple(
         AnalysisSource(
             placement.get_assignee(index, nodes) if nodes else placement.get_owner(index),
@@ -106,8 +107,11 @@ class RoundJobs:
             key = BuildKey(number, parent_version, statistics_sha256, ALGORITHM_VERSION)
             workspace.own_shard_runs.start(key, partial(self._combine_own_shards, workspace, key))
             return
-        for request in self.list_own_analyses(workspace, parent_version):
-            self.start_analysis(workspace, request)
+        # A later change of the fit nodes, as during a scan, must not repeat collected analyses.
+        if not workspace.has_started_analyses:
+            workspace.has_started_analyses = True
+            for request in self.list_own_analyses(workspace, parent_version):
+                self.start_analysis(workspace, request)
 
     def list_own_analyses(
         self, workspace: RoundWorkspace, parent_version: int

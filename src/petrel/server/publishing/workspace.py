@@ -1,9 +1,11 @@
 """All that a node keeps in memory for a closed round, and the one place that evicts it."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from dataclasses import InitVar, dataclass, field
+from functools import cached_property
 from math import ceil
 from typing import TypeVar, TypeVarTuple
 
@@ -80,6 +82,7 @@ class RoundWorkspace:
     """Encrypted, like `found_groups`."""
     found_groups: dict[ScanJob, bytes] = field(default_factory=dict)
     scan_progress: ScanProgress | None = None
+    has_started_analyses: bool = False
     is_evicted: bool = False
 
     def __post_init__(self, prediction: "RoundWorkspace | None") -> None:
@@ -106,6 +109,28 @@ class RoundWorkspace:
     @property
     def finding_placement(self) -> Placement:
         return self.plan.placement.findings
+
+    def select_finding_nodes(self, fit_nodes: list[int]) -> list[int]:
+        """Leave out the nodes that are no holders of many uploads, if others can replace them.
+
+        Such a node would fetch the samples of all findings in each job of one finding.
+        """
+        placement = self.finding_placement
+        nodes = self._sample_holders.intersection(fit_nodes)
+        nodes |= {
+            placement.get_assignee(index, fit_nodes)
+            for index in range(self.plan.geometry.finding_count if fit_nodes else 0)
+            if nodes.isdisjoint((placement.get_owner(index), placement.get_standby(index)))
+        }
+        return sorted(nodes)
+
+    @cached_property
+    def _sample_holders(self) -> set[int]:
+        counts = Counter[int]()
+        for layout, rows in self._uploads.rows_by_layout.items():
+            counts.update(dict.fromkeys(layout.holders, len(rows)))
+        min_count = (1 - MAX_STANDBY_REMOTE_FRACTION) * len(self.closed.uploads)
+        return {node for node, count in counts.items() if count >= min_count}
 
     @property
     def cores_per_finding(self) -> int:
