@@ -97,7 +97,7 @@ async def test_retransmissions_do_not_count_while_the_own_link_is_loaded():
 
 
 @pytest.mark.parametrize(
-    ("is_link_loaded", "contact_time", "max_lateness_seconds", "is_failed"),
+    ("is_link_loaded", "contact_time", "max_congestion_seconds", "is_failed"),
     [
         pytest.param(True, math.inf, math.inf, False, id="own-link-congested"),
         pytest.param(True, -math.inf, math.inf, True, id="dead"),
@@ -106,9 +106,9 @@ async def test_retransmissions_do_not_count_while_the_own_link_is_loaded():
     ],
 )
 async def test_loaded_node_awaits_a_peer_that_other_nodes_hear(
-    monkeypatch, is_link_loaded, contact_time, max_lateness_seconds, is_failed
+    monkeypatch, is_link_loaded, contact_time, max_congestion_seconds, is_failed
 ):
-    monkeypatch.setattr(failure_detector, "MAX_LATENESS_SECONDS", max_lateness_seconds)
+    monkeypatch.setattr(failure_detector, "MAX_CONGESTION_SECONDS", max_congestion_seconds)
     call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
     detector, _ = create_detector(call_peer, TcpInfo(), math.inf)
     detector._is_link_loaded = lambda: is_link_loaded

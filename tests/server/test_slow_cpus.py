@@ -167,10 +167,10 @@ def test_short_episode_of_steal_time_displaces_no_slow_node(monkeypatch):
     assert not any(verdicts[:30]) and all(verdicts[60:])
 
 
-def test_slow_node_returns_at_once_if_the_others_need_it():
+def test_verdict_outlasts_a_loss_of_the_quorum():
     list_verdicts(detector := SlowCpuDetector(0, 8), [0, 1], LOADED)
-    assert list_verdicts(detector, [2], LOADED, create_peer_statuses(14)) == [True]
-    assert list_verdicts(detector, [3], LOADED, create_peer_statuses(13)) == [False]
+    assert list_verdicts(detector, [2], HEALTHY, peers=[]) == [True]
+    assert list_verdicts(detector, [3], HEALTHY) == [True]
 
 
 @pytest.mark.parametrize(("voter_count", "expected_indices"), [(9, {3}), (27, {2, 3})])

@@ -37,7 +37,7 @@ MAX_CONGESTION_SECONDS = 10.0
 MAX_REPLY_AGE_SECONDS = 1.5
 """At a status timeout, so the reply is younger than the request."""
 MAX_LATENESS_SECONDS = 5.0
-"""After this time, a silent peer has failed even if its byte workers or third nodes reach it."""
+"""After this time, a main process counts as hung even if its byte workers reply."""
 CHECK_INTERVAL_SECONDS = 0.1
 LATE_REPLY_SECONDS = 0.02
 BULK_PROBE_INTERVAL_SECONDS = 2.0
@@ -143,7 +143,7 @@ class FailureDetector:
         is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
         may_be_congested = is_in_flight and silent_seconds < MAX_CONGESTION_SECONDS
         may_be_late = silent_seconds < MAX_LATENESS_SECONDS
-        if may_be_late and self._is_link_loaded():
+        if silent_seconds < MAX_CONGESTION_SECONDS and self._is_link_loaded():
             heard_at = self._get_relayed_contact_time(self._node_index)
             if time.monotonic() - heard_at < MAX_REPLY_AGE_SECONDS:
                 return True

@@ -26,9 +26,9 @@ DISPLACEMENT_FACTOR = 1.5
 
 
 class SlowCpuDetector:
-    """Pure state. Invariant: a node stays slow only while a quorum of fit nodes can replace it.
+    """Pure state. A relieved node may look healthy, so the verdict holds until the round's end.
 
-    A node that has lost its work may look healthy, so the verdict holds until the round's end.
+    It also outlasts an outage. While the others need the node, `Peers.list_fit_nodes` includes it.
     """
 
     def __init__(self, node_index: int, core_count: int) -> None:
@@ -74,10 +74,8 @@ class SlowCpuDetector:
             self._held_until = max(self._held_until, held_until)
         max_slow_count = max(1, voter_count // NODES_PER_SLOW_NODE)
         self.is_slow = (
-            (is_confirmed or (self.is_slow and now < self._held_until))
-            and len(fit_peers) >= quorum_size
-            and self._count_slower_nodes(own.mean_cores, peers) < max_slow_count
-        )
+            is_confirmed or (self.is_slow and now < self._held_until)
+        ) and self._count_slower_nodes(own.mean_cores, peers) < max_slow_count
 
     def _count_slower_nodes(self, cores: float, peers: Collection[NodeStatus]) -> int:
         """Among those with the verdict. Steal time comes and goes, so the means are compared."""
