@@ -45,19 +45,20 @@ class SliceKey(NamedTuple):
         return b"".join(plaintext[index * size :][:size] for index in self.finding_indices)
 
 
-class UploadList(list[StoredUpload]):
-    """It is pickled as plain tuples, which is several times as fast for the event loop."""
+class UploadList:
+    """Plain tuples are fast to pickle, and a job with a cached tile restores only one."""
 
-    def __reduce__(self) -> tuple[object, ...]:
-        rows = [((*each.name,), each.layout, each.cipher.__reduce__()[1]) for each in self]
-        return _restore_uploads, (rows,)
+    def __init__(self, uploads: list[StoredUpload]) -> None:
+        self._rows: list[tuple[Any, Layout, Any]] = [
+            ((*each.name,), each.layout, each.cipher.__reduce__()[1]) for each in uploads
+        ]
 
+    def __len__(self) -> int:
+        return len(self._rows)
 
-def _restore_uploads(rows: list[tuple[Any, Layout, Any]]) -> UploadList:
-    return UploadList(
-        StoredUpload(AttemptKey(*name), layout, SliceCipher(*cipher))
-        for name, layout, cipher in rows
-    )
+    def __getitem__(self, row: int) -> StoredUpload:
+        name, layout, cipher = self._rows[row]
+        return StoredUpload(AttemptKey(*name), layout, SliceCipher(*cipher))
 
 
 @dataclass(frozen=True)
