@@ -6,16 +6,20 @@ are in routers, so that a node's kernel sees no local queue.
 """
 
 import argparse
+import fcntl
 import json
 import logging
 import math
+import os
+import select
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, deque
 from pathlib import Path
 
 CHECKOUT = Path(sys.prefix).parent
@@ -36,6 +40,7 @@ from tests.faults.testbed.commands import run_command  # noqa: E402
 from tests.faults.testbed.node import Node, compile_clock_library  # noqa: E402
 
 SITE_MBITS = [10] * 2 + [25] * 4 + [100] * 11 + [1000] * 3
+TUNSETIFF, TUN_FLAGS = 0x400454CA, 0x1001
 UPLOADER_COUNT, FINDING_COUNT, PROCESS_COUNT = 4, 45, 2
 
 
@@ -96,6 +101,29 @@ def create_links(options) -> None:
     run_batch("ip", "sites", site_commands)
     if options.real_links:
         run_batch("tc", "edge", queues)
+    if options.delay_ms:
+        delay_sites(range(0, options.sites, 2), options.delay_ms / 1000)
+
+
+def delay_sites(site_indices: range, delay_seconds: float) -> None:
+    """Delay what the sites send, in a child process between two TUN devices."""
+    source, destination = (os.open("/dev/net/tun", os.O_RDWR) for _ in range(2))
+    for descriptor, name in ((source, b"source"), (destination, b"destination")):
+        fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH", name, TUN_FLAGS))
+    run_batch("ip", None, ["link set source netns edge", "link set destination up"])
+    commands = ["link set source up txqueuelen 10000", "route add default dev source table 5"]
+    commands += [f"rule add from 10.201.{i}.2 to 10.200.0.0/16 table 5" for i in site_indices]
+    run_batch("ip", "edge", commands)
+    if os.fork():
+        return
+    packets = deque()
+    while True:
+        timeout = max(0.001, packets[0][0] - time.monotonic()) if packets else None
+        if select.select([source], [], [], timeout)[0]:
+            packet = os.read(source, 2**16)
+            packets.append((time.monotonic() + delay_seconds, packet))
+        while packets and packets[0][0] <= time.monotonic():
+            os.write(destination, packets.popleft()[1])
 
 
 def start_nodes(directory: Path, options) -> list[Node]:
@@ -160,8 +188,7 @@ def run_sites(directory: Path, process_index: int, round_number: int, options) -
 
     Endpoint.open_response = open_counted_response
     # All nodes are near, but a busy machine's handshakes would rank some as distant.
-    measure_round_trip = distances.measure_round_trip
-    distances.measure_round_trip = lambda endpoint: measure_round_trip(endpoint) and 0.001
+    distances.measure_round_trip = lambda _: 0.001
     sites = [gevent.spawn(run_site, i) for i in range(process_index, options.sites, PROCESS_COUNT)]
     time.sleep(2)
     print(flush=True)
@@ -230,6 +257,7 @@ def main():
     parser.add_argument("--workers", type=int, default=1, help="per node")
     parser.add_argument("--mtu", type=int, default=60_000, help="as in the national run's tunnel")
     parser.add_argument("--queue-ms", type=int, default=500, help="of each node's uplink")
+    parser.add_argument("--delay-ms", type=int, default=0, help="for every second site")
     parser.add_argument("--algorithm", default="bbr")
     parser.add_argument("--real-links", action="store_true")
     parser.add_argument("--log-directory", type=Path)
