@@ -6,13 +6,16 @@ import itertools
 import json
 from contextlib import ExitStack
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, call
 
 import pytest
 from msgspec.structs import replace
 from yarl import URL
 
+from petrel.etcd.transaction import Snapshot
 from petrel.protocol.credentials import hash_token
+from petrel.server.http import teacher_polls
+from petrel.server.http.exchange import DeferredAnswerError
 from petrel.server.http.frontend.held_requests import HeldRequests
 from petrel.server.http.frontend.messages import ExcludedTokens, Hold, RequestHead, Response
 from petrel.server.http.frontend.shared_requests import SharedRequests
@@ -85,6 +88,35 @@ async def test_release_repeats_a_held_request(is_during_call):
 
     async with asyncio.timeout(60):
         assert await held.fetch_response(create_head(), forward_request) is response
+
+
+async def test_released_polls_do_not_wait_for_the_read_that_a_later_poll_needs():
+    held, node = HeldRequests(), RecordingNode()
+
+    async def poll(index):
+        async def forward_request(head):
+            if head.hold is None:
+                return HOLD._replace(read_count=index // 10)
+            return Response(await node.send_request(index, hold=head.hold), [])
+
+        await held.fetch_response(create_head(), forward_request)
+
+    polls = asyncio.gather(*map(poll, range(40)))
+    await asyncio.sleep(0)
+    held.release_requests(HOLD.topic, confirmed_read_count=3)
+    await polls
+    batches = [(len(h.shared_tokens), h.hold.read_count) for h in node.heads if h.shared_tokens]
+    assert sorted(batches) == [(9, 3), (29, 2)]
+
+
+@pytest.mark.parametrize("is_publishing", [False, True])
+async def test_poll_gets_its_read_before_the_publication(monkeypatch, is_publishing):
+    monkeypatch.setattr(teacher_polls, "list_backlog", lambda _: is_publishing)
+    store = AsyncMock(snapshot=Snapshot(), started_read_count=7)
+    exchange = Mock(head=create_head(), frontend=AsyncMock())
+    with pytest.raises(DeferredAnswerError):
+        await teacher_polls.TeacherPolls(store).read_snapshot(exchange, 0, 20)
+    assert store.read_snapshot_after.call_args_list == [call(7)] * is_publishing
 
 
 def send_concurrently(connections, target):

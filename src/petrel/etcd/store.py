@@ -69,7 +69,7 @@ class MetadataStore:
     ) -> None:
         self.snapshot = Snapshot()
         self.started_read_count = 0
-        self._confirmed_read_count = 0
+        self.confirmed_read_count = 0
         self._client = client
         self._commits = create_commit_queue(client)
         self._member = member
@@ -119,13 +119,13 @@ class MetadataStore:
         except TimeoutError:
             raise UnavailableError("this node cannot reach a metadata quorum") from None
         self._confirmed_at = max(self._confirmed_at, requested_at)
-        self._confirmed_read_count = max(self._confirmed_read_count, read_number)
+        self.confirmed_read_count = max(self.confirmed_read_count, read_number)
         return self.snapshot
 
     async def read_snapshot_after(self, read_count: int) -> Snapshot:
         """Like `read_snapshot` at the time when `started_read_count` was `read_count`."""
         has_failed = self.read_age_seconds == math.inf or not self._member.is_serving
-        if has_failed or self._confirmed_read_count <= read_count:
+        if has_failed or self.confirmed_read_count <= read_count:
             return await self.read_snapshot()
         return self.snapshot
 

@@ -13,6 +13,7 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import QUORUM_CHECK_INTERVAL_SECONDS, MetadataStore
 from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
+from petrel.metadata.rounds.queries import list_backlog
 from petrel.metadata.teachers.publication import get_latest_version
 from petrel.rpc.tasks import spawn_task
 from petrel.server.http.exchange import DeferredAnswerError, Exchange
@@ -55,13 +56,16 @@ class TeacherPolls:
             self._frontends[state] = set()
             spawn_task(self._release_polls(state))
         self._frontends[state].add(exchange.frontend)
+        if list_backlog(self._store.snapshot):
+            # After the publication, the read would wait behind the downloads on etcd's links.
+            spawn_task(self._store.read_snapshot_after(hold.read_count))
         raise DeferredAnswerError(hold)
 
     async def _release_polls(self, state: tuple[int, int]) -> None:
         tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
         await self._store.wait_until(tables, lambda snapshot: _get_state(snapshot) != state)
         for frontend in self._frontends.pop(state):
-            spawn_task(frontend.release_requests(self._topic))
+            spawn_task(frontend.release_requests(self._topic, self._store.confirmed_read_count))
 
 
 def _get_state(snapshot: Snapshot) -> tuple[int, int]:

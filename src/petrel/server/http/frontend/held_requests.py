@@ -23,14 +23,15 @@ class HeldRequests:
     def __init__(self) -> None:
         self._releases = defaultdict[str, asyncio.Event](asyncio.Event)
         """By topic. Each is set once."""
-        self._release_count = 0
+        self._release_count = self._confirmed_read_count = 0
         self._expired_targets: TTLCache[str, tuple[asyncio.Event, float]] = TTLCache(
             MAX_EXPIRED_TARGET_COUNT, REPETITION_SECONDS
         )
         """The release of each recently expired poll, and until when its repetitions wait."""
 
-    def release_requests(self, topic: str) -> None:
+    def release_requests(self, topic: str, confirmed_read_count: int = 0) -> None:
         self._release_count += 1
+        self._confirmed_read_count = confirmed_read_count
         if release := self._releases.pop(topic, None):
             release.set()
 
@@ -56,7 +57,8 @@ class HeldRequests:
                     answer = answer._replace(is_expired=True)
                     repeated_at = expires_at + min(step_seconds, REPETITION_SECONDS)
                     self._expired_targets[head.target] = release, repeated_at
-            head = head._replace(hold=answer)
+            has_read = not answer.is_expired and answer.read_count < self._confirmed_read_count
+            head = head._replace(hold=answer._replace(has_read=has_read))
 
 
 async def _wait_for_release(release: asyncio.Event, timeout_at: float) -> None:

@@ -21,9 +21,11 @@ class Hold(NamedTuple):
     list_revision: int
     """That of the node list at the same time."""
     is_expired: bool
+    has_read: bool = False
+    """Whether a later read has ended. Such a poll must not wait for the read of another."""
 
     def get_batch_key(self) -> Hashable:
-        return self.list_revision, self.is_expired
+        return self.list_revision, self.is_expired, self.has_read
 
 
 class RequestHead(NamedTuple):

@@ -92,8 +92,8 @@ class Frontend:
             if request.method == "GET" and hash_bearer_token(request.headers) in digests:
                 source.abort_connection()
 
-    async def release_requests(self, topic: str) -> None:
-        self._held_requests.release_requests(topic)
+    async def release_requests(self, topic: str, confirmed_read_count: int) -> None:
+        self._held_requests.release_requests(topic, confirmed_read_count)
 
     async def assign_client(self, request_id: int, client: str) -> None:
         self._get_request(request_id).connection.assign_client(client)
