@@ -14,7 +14,7 @@ A site's waits at several nodes add up. And the time for a retry counted from th
 - A node is faulty if it gives no report, if its service has been interrupted for over 4 s for any reason, or if it replaces a byte worker.
 - A fault counts for 10 s after its end, and for 60 s while an upload is in progress, whose site may have moved. One from before the round does not count. Nor does a node that has refused requests for over 60 s.
 - Around the deadline, each report pings all byte workers. An unanswered ping holds the close until the worker answers or is replaced.
-- A lost attempt, or one of a silent gateway, holds the close for 60 s from the loss.
+- A lost attempt, or one of a silent gateway, holds the close for 60 s from the loss. So does one that met a full disk, if the other disks suffice for a retry.
 - A node that has withdrawn reports no uploads, and etcd's records decide as for a dead one. A session that waits for a hung disk would otherwise hold the close without a limit.
 
 **Rejected, without a measurement.**
@@ -27,5 +27,5 @@ A site's waits at several nodes add up. And the time for a retry counted from th
 machines of 27 are silent. A round with all receipts does not wait. A node that refuses connections costs nothing, as before.
 
 **Tests.** `tests/faults/test_failover_time.py`, `test_deadline_is_final_after_the_delay_that_the_cluster_caused` and
-`test_awaited_retry_holds_the_close_unless_the_gateway_counts_as_dead`. The reporter's script for two nodes that lose their
+`tests/server/test_gateway_errors.py`. The reporter's script for two nodes that lose their
 etcd port needs nftables, which the test machine lacked. The fault test pauses two members instead.

@@ -38,11 +38,12 @@ from tests.server.in_process_launcher import InProcessLauncher
 
 PROCESS_STEPS = {
     "check_database",
+    "check_disk",
     "compact_if_coordinating",
     "trim_heap_if_idle",
     "collect_garbage",
 }
-"""These maintain etcd's file and the process's heap."""
+"""These maintain etcd's file and the process's heap, or time the real disk."""
 MESSAGE_LOSS_PROBABILITY = 0.002
 
 

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from petrel.placement.membership import create_first_membership
-from petrel.protocol.errors import NotDurableError, StorageFullError
+from petrel.protocol.errors import ErrorCode, NotDurableError, StorageFullError
 from petrel.rpc.methods import NodeStatus
 from petrel.server.upload import gateway
 from petrel.server.upload.messages import UploadActivity
@@ -51,3 +51,17 @@ async def test_awaited_retry_holds_the_close_unless_the_gateway_counts_as_dead(
     instance._poll_writers = AsyncMock(return_value=UploadActivity(1, 70, 5))
     instance._record_orphans = instance._lost_attempts = Mock()
     assert await instance.measure_activity() == expected
+
+
+@pytest.mark.parametrize(("writable_count", "is_awaited"), [(3, True), (2, False)])
+async def test_close_waits_for_the_retry_after_a_full_disk_only_if_other_disks_suffice(
+    monkeypatch, writable_count, is_awaited
+):
+    round_ = Mock(membership=create_first_membership(5))
+    monkeypatch.setattr(gateway, "get_newest_round", lambda _: round_)
+    statuses = {index: NodeStatus(index, True, True, 1) for index in range(writable_count)}
+    peers = Mock(statuses=statuses, list_writable_nodes=lambda: list(statuses))
+    instance = gateway.Gateway(peers, *(Mock() for _ in range(7)))
+    instance._attempts["a"], instance._lost_attempts = Mock(), Mock()
+    await instance.record_end("a", ErrorCode.INSUFFICIENT_STORAGE)
+    assert instance._lost_attempts.record_loss.called == is_awaited

@@ -251,7 +251,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         Loop(
             health.hung_disk.check_disk,
             uploading,
-            pause_seconds=0.5,
+            pause_seconds=1,
             is_pending=has_any_fragments,
             idle_seconds=2,
             needs_cluster=False,

@@ -315,7 +315,8 @@ class Gateway:
         request, now = attempt.request, time.monotonic()
         if cause is not None:
             self._budget.record_failure(request, attempt_id, cause)
-        if cause in LOSS_ERROR_CODES:
+        is_full = cause is ErrorCode.INSUFFICIENT_STORAGE
+        if cause in LOSS_ERROR_CODES or (is_full and self._has_enough_holders()):
             self._lost_attempts.record_loss(request.round_number, request.site_name, now)
         else:
             self._lost_attempts.record_end(request.round_number, request.site_name, now)
@@ -485,6 +486,12 @@ class Gateway:
         membership, redundancy = round_.membership, round_.settings.storage.redundancy
         members = self._list_writable_members(membership)
         return select_holders(members, self._peers.has_lagged, membership, redundancy)
+
+    def _has_enough_holders(self) -> bool:
+        """Return whether a retry can avoid the full disks. If not, only a close would free them."""
+        membership = get_newest_round(self._store.snapshot).membership
+        members = self._list_writable_members(membership)
+        return sum(not status.has_storage_fault for status in members) >= membership.copy_count
 
     def _list_writable_members(self, membership: Membership) -> list[NodeStatus]:
         peers = self._peers

@@ -7,7 +7,7 @@ from petrel.metadata.rounds.schedule import RETRY_TIME
 from petrel.protocol.errors import ErrorCode
 
 LOSS_ERROR_CODES = {ErrorCode.UNAVAILABLE, ErrorCode.NOT_DURABLE, ErrorCode.OUTCOME_UNKNOWN}
-"""No site can cause these. A full disk is absent, because only a close would free it."""
+"""No site can cause these."""
 
 
 class LostAttempts:
