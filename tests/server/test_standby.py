@@ -135,5 +135,5 @@ def test_remote_and_local_slices_are_cached_concurrently_only_if_all_fit():
     geometry = Geometry(600, 1, 100, 16)
     plan = RoundPlan(geometry, Placement(create_first_membership(3)), None, None)
     size, indices = geometry.sample_size + 4 * geometry.max_slice_size, [6, 4, 0, 3, 2]
-    assert split_sequences(plan, 0, indices, size) == [[6, 0, 3], [4, 2]]
-    assert split_sequences(plan, 0, indices, size - 1) == [indices]
+    assert split_sequences(plan, 0, [0, 2], indices, size) == [[6, 0, 3], [4], [2]]
+    assert split_sequences(plan, 0, [0, 2], indices, size - 1) == [indices, [], []]

@@ -322,7 +322,7 @@ async def test_slices_that_are_cached_after_the_close_are_fetched_once(tmp_path,
     uploads = create_set([stripe.upload])
     assert reader.count_uncached_rows(uploads, 1) == 1
     has_fit, [tile] = await asyncio.gather(
-        reader.cache_assigned_slices(uploads.uploads, [1]),
+        reader.cache_assigned_slices([SliceKey(stripe.upload, 1)]),
         reader.run_on_tile(uploads, 1, copy_part, ()),
     )
     assert has_fit and np.array_equal(tile.ravel(), SLICES[1])

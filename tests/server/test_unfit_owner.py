@@ -65,7 +65,7 @@ def test_only_assigned_shards_are_cached_while_uploads_wait(tmp_path, monkeypatc
 def create_workspace(cached_shards=()):
     workspace = Mock(is_urgent=False, concurrent_shard_count=len(SHARDS))
     workspace.plan.placement, workspace.plan.geometry.shard_count = PLACEMENT, len(SHARDS)
-    workspace.has_inputs = workspace.has_cached_inputs = cached_shards.__contains__
+    workspace.has_inputs = workspace.has_most_inputs = cached_shards.__contains__
     return workspace
 
 
@@ -103,7 +103,7 @@ async def test_unfit_owner_gets_its_shards_only_if_no_standby_has_cached_them(
     assert first_nodes == {index: PLACEMENT.get_assignee(index, nodes) for index in SHARDS}
 
 
-def test_nodes_start_moved_shards_without_a_request_only_if_they_have_cached_them():
+def test_nodes_start_moved_shards_without_a_request_only_if_they_have_the_inputs():
     def list_started_shards(node_index, cached_shards):
         peers = Mock(node_index=node_index, list_fit_nodes=lambda: FIT_NODES)
         return RoundJobs(peers, *[Mock()] * 6)._list_own_shards(create_workspace(cached_shards))

@@ -4,9 +4,11 @@ The cache only moves work out of teacher wait. A slice that it lacks is read fro
 the peers after the close.
 """
 
+import math
 import time
-from collections.abc import Iterator
-from itertools import groupby
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from itertools import groupby, islice
 from typing import NamedTuple
 
 import structlog
@@ -18,17 +20,24 @@ from petrel.metadata.records import Round
 from petrel.metadata.rounds.queries import get_newest_round, list_backlog
 from petrel.rpc.peers import Peers
 from petrel.server.concurrency import gather_results
+from petrel.server.fragments.reconciler import LATE_WRITE_SECONDS
 from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.slice_jobs import SliceKey
 from petrel.server.fragments.tiles import TileReader
 from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import RoundPlan, RoundPlanner, StoredUpload
 
 BATCH_SLICE_COUNT = 1024
 """Enough for several workers, and to fill a link between regions for several round trips."""
-CONCURRENT_BATCH_COUNTS = (1, 2)
-"""By sequence. A second batch keeps the link busy during the first one's last round trip."""
+CONCURRENT_REMOTE_BATCH_COUNT = 2
+"""The second keeps the link busy during the first one's last round trip."""
+SEQUENCE_COUNT = 3
 BURST_TAKEOVER_SECONDS = 3.0
 """In a burst, a busy node is often unreachable for less, and its shards are then not decoded."""
+
+_BatchFunction = Callable[[list[SliceKey]], Awaitable[bool]]
+_Step = tuple[Iterator[SliceKey], _BatchFunction, int]
+"""The slices, what caches a batch of them, and the number of concurrent batches."""
 
 logger = structlog.get_logger()
 
@@ -66,24 +75,23 @@ def rank_slices(
 
 
 def split_sequences(
-    plan: RoundPlan, node_index: int, slice_indices: list[int], bytes_per_upload: int
+    plan: RoundPlan,
+    node_index: int,
+    live_nodes: list[int],
+    slice_indices: list[int],
+    bytes_per_upload: int,
 ) -> list[list[int]]:
-    """Return the parts of the result of `rank_slices` that are cached concurrently.
+    """Return the SEQUENCE_COUNT parts of the result of `rank_slices` that are cached concurrently.
 
-    If all slices fit, those from the network need not wait for those from the disk.
+    If all slices fit, they are the node's own, those that it takes over, and its standby shards.
     """
-    geometry = plan.geometry
+    geometry, placement = plan.geometry, plan.placement
     if sum(map(geometry.get_slice_size, slice_indices)) > bytes_per_upload:
-        return [slice_indices]
-    own_shards = plan.placement.list_shards(node_index, geometry.shard_count)
-    local = [geometry.sample_slice_index, *own_shards]
-    return [local, [index for index in slice_indices if index not in local]]
-
-
-class _Batch(NamedTuple):
-    uploads: list[StoredUpload]
-    slice_indices: list[int]
-    is_standby: bool
+        return [slice_indices, [], []]
+    own = [geometry.sample_slice_index, *placement.list_shards(node_index, geometry.shard_count)]
+    others = [index for index in slice_indices if index not in own]
+    taken = [index for index in others if placement.get_assignee(index, live_nodes) == node_index]
+    return [own, taken, [index for index in others if index not in taken]]
 
 
 class _Conditions(NamedTuple):
@@ -97,7 +105,7 @@ class _Conditions(NamedTuple):
 
 
 class SlicePreparer:
-    """Caches one sequence of `split_sequences`, so that neither waits for the other."""
+    """Caches one sequence of `split_sequences`, so that none waits for another."""
 
     def __init__(
         self,
@@ -110,6 +118,8 @@ class SlicePreparer:
         load: NodeLoad,
     ) -> None:
         self._is_paused = False
+        self._started_at = 0.0
+        """That of the last pass."""
         self._sequence_index = sequence_index
         self._peers = peers
         self._store = store
@@ -121,6 +131,8 @@ class SlicePreparer:
         """The last pass's choice of slices, and its snapshot."""
         self._pending: list[StoredUpload] = []
         """The uploads of that snapshot of which the cache may lack a slice."""
+        self._missing_since: dict[str, float] = {}
+        """By attempt ID, for the pending uploads of which the disk lacked an expected slice."""
         self._fit_times: dict[int, float] = {}
         """By node index: when this preparer last saw the node fit."""
 
@@ -131,7 +143,7 @@ class SlicePreparer:
     async def prepare_slices(self) -> None:
         """Cache what the next round to be combined lacks, as far as it fits. Raises ApiError."""
         await self._cache.evict_rounds(self._needs_round)
-        self._is_paused = self._load.has_upload_backlog
+        self._is_paused, self._started_at = self._load.has_upload_backlog, time.monotonic()
         if (conditions := self._get_conditions()) is None:
             return
         snapshot, node_index = self._store.snapshot, self._peers.node_index
@@ -141,8 +153,8 @@ class SlicePreparer:
         bytes_per_upload = self._cache.get_capacity(round_.number) // site_count
         standby_bytes = bytes_per_upload if conditions.includes_standby_shards else 0
         indices = rank_slices(plan, node_index, live_nodes, standby_bytes)
-        sequences = split_sequences(plan, node_index, indices, bytes_per_upload)
-        if not (indices := [*sequences, []][self._sequence_index]):
+        sequences = split_sequences(plan, node_index, live_nodes, indices, bytes_per_upload)
+        if not (indices := sequences[self._sequence_index]):
             return
         choice = round_.number, plan.placement, indices
         if self._prepared[0] != choice:
@@ -150,11 +162,13 @@ class SlicePreparer:
         added = filter(None, snapshot.get_changes(table, self._prepared[1]).values())
         self._pending += [self._planner.describe_upload(round_, upload) for upload in added]
         self._prepared = choice, snapshot
-        batches = self._iterate_batches(plan, indices, live_nodes)
-        call_count = CONCURRENT_BATCH_COUNTS[self._sequence_index]
-        calls = (self._cache_batches(plan, batches, conditions) for _ in range(call_count))
-        if all(await gather_results(calls)):
-            self._pending = []
+        if await self._cache_sequence(plan, indices, conditions):
+            self._pending = [
+                each for each in self._pending if self._is_write_late(each, conditions)
+            ]
+            names = (upload.name.attempt_id for upload in self._pending)
+            self._missing_since = {name: self._missing_since[name] for name in names}
+            self._is_paused |= bool(self._pending)
 
     def _select_round(self) -> Round:
         snapshot = self._store.snapshot
@@ -177,49 +191,80 @@ class SlicePreparer:
             live_nodes = sorted(i for i, fit_at in times if now < fit_at + BURST_TAKEOVER_SECONDS)
         return _Conditions(round_.number, round_.awaits_publication, live_nodes, not is_busy)
 
-    async def _cache_batches(
-        self, plan: RoundPlan, batches: Iterator[_Batch], conditions: _Conditions
+    async def _cache_sequence(
+        self, plan: RoundPlan, slice_indices: list[int], conditions: _Conditions
     ) -> bool:
-        """Cache the next of `batches` until none is left, and return whether all are cached."""
-        tiles, live_nodes = self._tiles, conditions.live_nodes
-        for uploads, indices, is_standby in batches:
-            # With full copies, a standby's disk already has what a takeover needs.
-            if not (keys := tiles.list_uncached_slices(uploads, indices, is_standby)):
-                continue
-            if self._get_conditions() != conditions:
-                self._is_paused = True
-                return False
-            if indices == [plan.geometry.sample_slice_index]:
-                has_fit = await tiles.cache_samples([key.upload for key in keys], plan.placement)
-            elif conditions.is_closed:
-                has_fit = await tiles.cache_assigned_slices(uploads, indices)
-            else:
-                has_fit = await tiles.cache_slices(keys)
-            if not has_fit:
-                return False
-            shards = (index for _, index, _ in keys if index < plan.geometry.shard_count)
-            if count := sum(plan.placement.get_owner(index) not in live_nodes for index in shards):
-                logger.info("slices prefetched", round=conditions.round_number, count=count)
-        return True
+        """Cache these slices of the pending uploads, and return whether the pass has finished.
 
-    def _needs_round(self, number: int) -> bool:
-        round_ = self._store.snapshot.get(records.ROUNDS, number)
-        return round_ is not None and round_.needs_fragments
-
-    def _iterate_batches(
-        self, plan: RoundPlan, slice_indices: list[int], live_nodes: list[int]
-    ) -> Iterator[_Batch]:
-        """A batch has only samples, only this node's own shards, or only others."""
-        node_index = self._peers.node_index
+        In a burst, a read from the network takes seconds, so no read from the disk waits for one.
+        """
+        node_index, tiles, placement = self._peers.node_index, self._tiles, plan.placement
 
         def classify_slice(index: int) -> tuple[bool, bool, bool]:
             if index == plan.geometry.sample_slice_index:
                 return True, False, False
-            is_standby = plan.placement.get_assignee(index, live_nodes) != node_index
-            return False, plan.placement.get_owner(index) == node_index, is_standby
+            is_standby = placement.get_assignee(index, conditions.live_nodes) != node_index
+            return False, placement.get_owner(index) == node_index, is_standby
 
-        for (_, _, is_standby), group in groupby(slice_indices, classify_slice):
-            indices = list(group)
-            step = max(1, BATCH_SLICE_COUNT // len(indices))
-            for start in range(0, len(self._pending), step):
-                yield _Batch(self._pending[start : start + step], indices, is_standby)
+        def is_on_disk(key: SliceKey) -> bool:
+            return key.upload.layout.has_slice(node_index, key.slice_index)
+
+        def is_due(key: SliceKey) -> bool:
+            if is_on_disk(key):
+                self._missing_since.setdefault(key.upload.name.attempt_id, self._started_at)
+            return not self._is_write_late(key.upload, conditions)
+
+        def cache_samples(keys: list[SliceKey]) -> Awaitable[bool]:
+            return tiles.cache_samples([key.upload for key in keys], placement)
+
+        async def fetch_slices(keys: list[SliceKey]) -> bool:
+            cache = tiles.cache_assigned_slices if conditions.is_closed else tiles.cache_slices
+            has_fit, live_nodes = await cache(keys), conditions.live_nodes
+            if count := sum(placement.get_owner(key.slice_index) not in live_nodes for key in keys):
+                logger.info("slices prefetched", round=conditions.round_number, count=count)
+            return has_fit
+
+        for (is_sample, _, is_standby), group in groupby(slice_indices, classify_slice):
+            # With full copies, a standby's disk already has what a takeover needs.
+            iterate_keys = partial(self._iterate_uncached_slices, list(group), is_standby)
+            steps: list[_Step] = [
+                (iterate_keys(), cache_samples, 1),
+                (filter(is_on_disk, iterate_keys()), tiles.cache_local_slices, 1),
+                (filter(is_due, iterate_keys()), fetch_slices, CONCURRENT_REMOTE_BATCH_COUNT),
+            ]
+            for keys, cache_batch, call_count in steps[:1] if is_sample else steps[1:]:
+                calls = (
+                    self._run_batches(keys, cache_batch, conditions) for _ in range(call_count)
+                )
+                if not all(await gather_results(calls)):
+                    return False
+        return True
+
+    async def _run_batches(
+        self, keys: Iterator[SliceKey], cache_batch: _BatchFunction, conditions: _Conditions
+    ) -> bool:
+        """Return whether all of `keys` have fit, while the conditions held."""
+        while batch := list(islice(keys, BATCH_SLICE_COUNT)):
+            if self._get_conditions() != conditions:
+                self._is_paused = True
+                return False
+            if not await cache_batch(batch):
+                return False
+        return True
+
+    def _iterate_uncached_slices(
+        self, slice_indices: list[int], is_remote_only: bool
+    ) -> Iterator[SliceKey]:
+        step = max(1, BATCH_SLICE_COUNT // len(slice_indices))
+        for start in range(0, len(self._pending), step):
+            uploads = self._pending[start : start + step]
+            yield from self._tiles.list_uncached_slices(uploads, slice_indices, is_remote_only)
+
+    def _is_write_late(self, upload: StoredUpload, conditions: _Conditions) -> bool:
+        """A receipt does not wait for the spare holder, so its disk may still get the slices."""
+        missing_since = self._missing_since.get(upload.name.attempt_id, -math.inf)
+        return not conditions.is_closed and self._started_at < missing_since + LATE_WRITE_SECONDS
+
+    def _needs_round(self, number: int) -> bool:
+        round_ = self._store.snapshot.get(records.ROUNDS, number)
+        return round_ is not None and round_.needs_fragments

@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import count, groupby
@@ -110,6 +110,13 @@ class TileReader:
 
     async def cache_slices(self, keys: list[SliceKey], is_urgent: bool = False) -> bool:
         """Cache as many slices of one round as fit, and return whether all did."""
+        return await self._cache_slices(keys, is_urgent, may_fetch=True)
+
+    async def cache_local_slices(self, keys: list[SliceKey]) -> bool:
+        """Like `cache_slices`, but it omits those that the disk lacks."""
+        return await self._cache_slices(keys, is_urgent=False, may_fetch=False)
+
+    async def _cache_slices(self, keys: list[SliceKey], is_urgent: bool, may_fetch: bool) -> bool:
         number = keys[0].upload.name.round_number
         cached, offsets = self._cache.reserve_slices(number, [key.size for key in keys])
         pending = dict(zip(offsets, keys, strict=False))
@@ -134,18 +141,17 @@ class TileReader:
             await gather_results(
                 read_from_disk(dict(local[start : start + BATCH_SLICE_COUNT])) for start in starts
             )
-            await self._fetch_slices(cached.memory, dict(pending), confirm_slices, is_urgent)
+            if may_fetch:
+                await self._fetch_slices(cached.memory, dict(pending), confirm_slices, is_urgent)
         finally:
             cached.size -= sum(key.size for key in pending.values())
         return len(offsets) == len(keys)
 
-    async def cache_assigned_slices(
-        self, uploads: list[StoredUpload], shard_indices: list[int]
-    ) -> bool:
+    async def cache_assigned_slices(self, keys: list[SliceKey]) -> bool:
         """Like `cache_slices`, while sites wait. It repeats no fetch of `run_on_tile`."""
-        is_remote = self.list_uncached_slices(uploads, shard_indices, is_remote_only=True)
-        async with self._fetch_locks[None] if is_remote else nullcontext():
-            keys = self.list_uncached_slices(uploads, shard_indices, is_remote_only=False)
+        get_offsets = partial(self._cache.get_offsets, keys[0].upload.name.round_number)
+        async with self._fetch_locks[None]:
+            keys = [k for k in keys if k.upload.name.attempt_id not in get_offsets(k.slice_index)]
             return not keys or await self.cache_slices(keys, True)
 
     async def cache_samples(self, uploads: list[StoredUpload], placement: Placement) -> bool:

@@ -218,12 +218,15 @@ class RoundJobs:
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
     def _list_own_shards(self, workspace: RoundWorkspace) -> list[int]:
-        """Return the shards that need no request. Only a fit owner fetches inputs without one."""
+        """Return the shards that need no request.
+
+        After a late verdict, an unfit owner can finish before its standbys have decoded its shards.
+        """
         placement, count = workspace.plan.placement, workspace.plan.geometry.shard_count
         node_index, fit_nodes = self._peers.node_index, self._peers.list_fit_nodes()
         own_shards = placement.list_shards(node_index, count)
         if node_index not in fit_nodes:
-            return list(filter(workspace.has_cached_inputs, own_shards))
+            return list(filter(workspace.has_most_inputs, own_shards))
         assigned = placement.list_assigned_shards(node_index, fit_nodes, count)
         return [index for index in assigned if index in own_shards or workspace.has_inputs(index)]
 

@@ -148,6 +148,10 @@ class RoundWorkspace:
         remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
         return remote_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
 
+    def has_most_inputs(self, shard_index: int) -> bool:
+        remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
+        return 2 * remote_count < len(self.closed.uploads)
+
     def has_cached_inputs(self, shard_index: int) -> bool:
         """Like `has_inputs`, for a node whose disk may hang or lack the fragments."""
         uncached_count = self.tiles.count_uncached_rows(self._uploads, shard_index)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from datetime import datetime
 
 from petrel.server.fragments.deletion import FragmentDeleter
-from petrel.server.fragments.preparer import CONCURRENT_BATCH_COUNTS, SlicePreparer
+from petrel.server.fragments.preparer import SEQUENCE_COUNT, SlicePreparer
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.services.catalog import CatalogServices
 from petrel.server.services.core import CoreServices
@@ -31,7 +31,7 @@ class UploadServices:
         )
         self.preparers = [
             SlicePreparer(index, peers, store, planner, core.tiles, core.slice_cache, core.load)
-            for index in range(len(CONCURRENT_BATCH_COUNTS))
+            for index in range(SEQUENCE_COUNT)
         ]
         core.gateways.add_gateway(self.gateway)
         self.resume_router = ResumeRouter(peers, core.gateways, keyring)
