@@ -19,7 +19,7 @@ from petrel.protocol.votes import Rows
 from petrel.rpc.peers import Peers
 from petrel.server.concurrency import gather_results
 from petrel.server.fragments import slice_jobs
-from petrel.server.fragments.reader import CONCURRENT_BATCH_COUNT, READ_BATCH_BYTES
+from petrel.server.fragments.reader import READ_BATCH_BYTES
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.slice_jobs import MissingRows, SliceFetch, SliceKey, TileSource
 from petrel.server.processes.compute_pool import ComputePool
@@ -31,6 +31,8 @@ from petrel.storage.layout import Layout
 Result = TypeVar("Result")
 
 BATCH_SLICE_COUNT = 256
+MAX_FETCH_COUNT = 20
+"""Of concurrent batches in all byte workers. Each waits for the slowest of up to k nodes."""
 MAX_PART_BYTES = 2**27
 """A larger tile is split by finding, so that its jobs fill the cores evenly."""
 
@@ -75,7 +77,7 @@ class TileReader:
         self._job_slots = asyncio.Semaphore(pool.worker_count)
         self._fetch_locks = defaultdict[int | None, asyncio.Lock](asyncio.Lock)
         """By shard index, or None for this node's assigned shards. No slice is fetched twice."""
-        self._batch_slots = asyncio.Semaphore(min(2 * pool.worker_count, CONCURRENT_BATCH_COUNT))
+        self._batch_slots = asyncio.Semaphore(min(5 * pool.worker_count // 2, MAX_FETCH_COUNT))
         self._sample_lock = asyncio.Lock()
 
     def count_remote_rows(self, uploads: UploadSet, slice_index: int) -> int:
@@ -347,7 +349,7 @@ class TileReader:
                 pass
 
         batches = iterate_batches()
-        await gather_results(fetch_batches() for _ in range(CONCURRENT_BATCH_COUNT * bool(slices)))
+        await gather_results(fetch_batches() for _ in range(MAX_FETCH_COUNT * bool(slices)))
 
     def _list_slow_cpu_nodes(self) -> list[int]:
         """Return the nodes that are unfit only by their CPU, whose disk and link can send slices.
