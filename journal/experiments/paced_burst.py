@@ -16,7 +16,7 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import click
@@ -50,11 +50,16 @@ def create_socket_class(link: Link) -> type[ssl.SSLSocket]:
     return PacedSocket
 
 
+def interrupt(offset: int, size: int) -> None:
+    if offset > size / 5:
+        raise InterruptedError
+
+
 def upload_bodies(sites: list) -> tuple[list, Counter]:
     counts, fetch_response = Counter(), Endpoint.fetch_response
 
     def count_request(endpoint, method, path, **options):
-        counts[method if "/uploads" in path else path] += 1
+        counts[method if "/uploads" in path else path] += path != "/v1/proxy-set"
         return fetch_response(endpoint, method, path, **options)
 
     class CountingTransport(Transport):
@@ -63,7 +68,7 @@ def upload_bodies(sites: list) -> tuple[list, Counter]:
             super().record_failure(endpoint, error)
 
     def upload_body(site):
-        credentials, directory, mbit_s, start_time = site
+        credentials, directory, mbit_s, start_time, has_restart = site
         transport = CountingTransport(
             credentials, retry_seconds=math.inf, state=StateDirectory(directory)
         )
@@ -71,6 +76,9 @@ def upload_bodies(sites: list) -> tuple[list, Counter]:
         proxy_set_id = json.loads(transport.send_request("GET", "/v1/proxy-set").body)["id"]
         time.sleep(max(0, start_time - time.time()))
         record = UploadRecord("key", proxy_set_id, SHA256)
+        if has_restart:
+            with suppress(InterruptedError):
+                UploadTransfer(transport, BufferedBody(BODY), record, id, interrupt).send_body(1)
         transfer = UploadTransfer(transport, BufferedBody(BODY), record, id, lambda *_: None)
         assert json.loads(transfer.send_body(1))["sha256"] == SHA256
         return time.time() - start_time, mbit_s
@@ -95,7 +103,8 @@ def limit_cpu(processes: list[psutil.Process], core_count: float, cleanup: ExitS
 @click.option("--sites", default=140)
 @click.option("--cores", default=0.2, help="The quota of a node's byte worker.")
 @click.option("--slowdown", default=1.0, help="It divides the last node's quota.")
-def main(nodes: int, sites: int, cores: float, slowdown: float) -> None:
+@click.option("--restarts", default=0, help="This many sites abandon their first attempt.")
+def main(nodes: int, sites: int, cores: float, slowdown: float, restarts: int) -> None:
     with ExitStack() as stack:
         pool = stack.enter_context(multiprocessing.get_context("fork").Pool(2))
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -114,8 +123,10 @@ def main(nodes: int, sites: int, cores: float, slowdown: float) -> None:
         links = (MBIT_S * sites)[:sites]
         random.Random(0).shuffle(links)
         start_time = time.time() + 3
+        restarting = random.Random(0).sample(credentials, restarts)
         jobs = [
-            (c, directory / c.name, m, start_time) for c, m in zip(credentials, links, strict=True)
+            (c, directory / c.name, m, start_time, c in restarting)
+            for c, m in zip(credentials, links, strict=True)
         ]
         initial_seconds = [sum(worker.cpu_times()[:2]) for worker in workers]
         results = pool.map(upload_bodies, [jobs[::2], jobs[1::2]], 1)
@@ -128,8 +139,9 @@ def main(nodes: int, sites: int, cores: float, slowdown: float) -> None:
             "receipts": [round(receipts[int(q * (sites - 1))][0], 1) for q in (0.5, 0.9, 1)],
             "last_mbit_s": [mbit_s for _, mbit_s in receipts[-3:]],
             "worker_seconds": [round(seconds, 1) for seconds in cpu_seconds],
+            "read_mb": sum(worker.io_counters().read_bytes for worker in workers) // 10**6,
             "saved": [log.count("upload saved") for log in logs],
-            **sum((counts for _, counts in results), Counter({"/v1/proxy-set": -sites})),
+            **sum((counts for _, counts in results), Counter()),
         }
         click.echo(json.dumps(report))
 

@@ -1,5 +1,7 @@
 """Deleting the fragments of one task's finished rounds and aborted attempts."""
 
+from collections.abc import Callable
+
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
@@ -11,9 +13,20 @@ from petrel.storage.fragment_store import FragmentStore
 Listing = dict[RoundKey, set[str]]
 """The IDs of attempts, by round."""
 
+MAX_POSTPONED_FRACTION = 1 / 8
+"""Of a round's stored attempts."""
+
 
 class FragmentDeleter:
-    def __init__(self, store: MetadataStore, fragments: FragmentStore) -> None:
+    """While `may_postpone`, it keeps a few aborted attempts.
+
+    Deleting one modifies the logs, so every upload in progress must be read back from the disk.
+    """
+
+    def __init__(
+        self, store: MetadataStore, fragments: FragmentStore, may_postpone: Callable[[], bool]
+    ) -> None:
+        self._may_postpone = may_postpone
         self._store = store
         self._fragments = fragments
         self._saved: dict[RoundKey, tuple[Snapshot, set[str]]] = {}
@@ -42,9 +55,11 @@ class FragmentDeleter:
             uploads = snapshot.get_changes(table, last_snapshot).values()
             saved_ids.update(upload.attempt_id for upload in uploads if upload)
             self._saved[key] = snapshot, saved_ids
+        kept_fraction = MAX_POSTPONED_FRACTION if self._may_postpone() else 0
         return any(
             not needs_round(snapshot, key.round_number)
-            or ids - self._saved[key][1] - list_live_attempts(snapshot, key.round_number)
+            or len(ids - self._saved[key][1] - list_live_attempts(snapshot, key.round_number))
+            > kept_fraction * len(ids)
             for key, ids in listing.items()
         )
 
