@@ -26,12 +26,12 @@ class DistantWriter:
         self.chunks, self.relay_seconds, self.now = [], 0, 0
 
     async def resume_upload(self, gateway_index, request, chunk):
+        self.relay_seconds += request.relay_seconds
         await asyncio.sleep(0)
         self.now += ROUND_TRIP_SECONDS
         if request.offset is not None:
             assert request.offset == sum(map(len, self.chunks))
             self.chunks.append(chunk)
-            self.relay_seconds += request.relay_seconds
             self.now += self.step_seconds
         wait_seconds = self.relay_seconds + self.step_seconds * len(self.chunks)
         offset = sum(map(len, self.chunks))
@@ -53,6 +53,7 @@ async def relay_chunks(monkeypatch, chunks, step_seconds=0):
     )
     receiver = UploadReceiver(SimpleNamespace(has_attempt=lambda _: False), writer)
     await receiver.receive_content(source, ResumedContent("site", "id", 1, 0, None), 60)
+    await asyncio.sleep(0)
     assert b"".join(writer.chunks) == b"".join(chunks)
     return writer
 
@@ -62,7 +63,7 @@ async def test_each_call_carries_what_arrived_during_the_previous_one(monkeypatc
     chunks = [bytes([index]) * READ_BYTES for index in range(81)]
     writer = await relay_chunks(monkeypatch, chunks, step_seconds)
     assert list(map(len, writer.chunks)) == [READ_BYTES, 2**22, 2**22, 2**21]
-    assert writer.relay_seconds == 4 * ROUND_TRIP_SECONDS
+    assert writer.relay_seconds == 5 * ROUND_TRIP_SECONDS
 
 
 async def test_tiny_request_adds_no_wait(monkeypatch):

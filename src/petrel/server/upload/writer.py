@@ -77,10 +77,10 @@ class AttemptWriter:
         session = self.get_session(request.upload_id)
         if session.plan.site_name != request.site_name:
             raise create_missing_upload_error()
+        session.add_wait(request.relay_seconds)
         if request.offset is None:
             return UploadOutcome(replace(session.get_progress(), is_busy=session.is_busy))
         session.track_content(request.content_id, request.is_content_complete)
-        session.add_wait(request.relay_seconds)
         is_last = request.offset + len(chunk) == session.plan.body.length
         return await self.append_chunk(
             session, request.offset, chunk, is_last, may_advance=request.is_content_complete

@@ -6,9 +6,10 @@ next call carries all that has arrived.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -34,7 +35,7 @@ class UploadRelay:
     def __init__(
         self,
         read_source: Callable[[], Awaitable[bytes]],
-        call_writer: Callable[[ResumeRequest, bytes], Awaitable[UploadOutcome]],
+        call_writer: Callable[[ResumeRequest, bytes], Coroutine[Any, Any, UploadOutcome]],
         budget: ReadAheadBudget,
     ) -> None:
         self._read_source = read_source
@@ -45,13 +46,14 @@ class UploadRelay:
         self._blocked_seconds = 0.0
         """The unreported time in which neither the sender nor the writer could continue."""
         self._writer_wait_seconds: float | None = None
+        self._final_report: ResumeRequest | None = None
 
     async def read_chunk(self) -> bytes:
         chunk, self._buffer = bytes(self._buffer), bytearray()
         return chunk or await self._read_source()
 
     async def resume_upload(self, request: ResumeRequest, chunk: bytes) -> UploadOutcome:
-        reported_seconds = 0.0
+        reported_seconds, self._final_report = 0.0, None
         # A site could otherwise extend the round's deadline with tiny requests.
         if len(chunk) >= MIN_BACKLOGGED_CHUNK_BYTES:
             reported_seconds, self._blocked_seconds = self._blocked_seconds, 0
@@ -73,9 +75,15 @@ class UploadRelay:
         if previous_seconds is not None:
             self._blocked_seconds -= wait_seconds - previous_seconds - reported_seconds
         self._blocked_seconds = max(0, self._blocked_seconds)
+        is_reportable = len(chunk) >= MIN_BACKLOGGED_CHUNK_BYTES and outcome.receipt is None
+        if is_reportable and self._blocked_seconds:
+            self._final_report = replace(request, offset=None, relay_seconds=self._blocked_seconds)
         return outcome
 
     def close(self) -> None:
+        """Report the time of the last call, without delaying the response."""
+        if self._final_report is not None:
+            spawn_task(self._call_writer(self._final_report, b""))
         self._set_charge(0)
 
     async def _read_ahead(self, max_bytes: int) -> float:
