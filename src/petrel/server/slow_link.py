@@ -2,6 +2,7 @@
 
 import math
 import time
+from contextlib import suppress
 
 import psutil
 import structlog
@@ -33,7 +34,8 @@ class SlowLinkMonitor:
     def update_state(self, has_caught_up: bool) -> None:
         """A node that is catching up congests its own link, and has no work to give up."""
         link, was_slow, now = self._peers.get_link_quality(), self.is_slow, time.monotonic()
-        self._measure_traffic(now)
+        with suppress(OSError):  # The node may be out of descriptors.
+            self._measure_traffic(now)
         self._peers.is_link_loaded = self._bytes_per_second >= MIN_LOADED_BYTES_PER_SECOND
         # A stall before the first delayed measurement must not count as a slow period.
         was_delayed = self._is_delayed
