@@ -117,21 +117,24 @@ async def test_loaded_node_awaits_a_peer_that_other_nodes_hear(
         assert await detector.exchange_status(None, lambda: -math.inf) == "status"
 
 
-def test_status_relays_recent_contacts_but_no_hearsay(tmp_path, monkeypatch):
+def test_relayed_contact_is_dated_by_its_sender_however_late_it_arrives(tmp_path, monkeypatch):
     monkeypatch.setattr(peers, "time", clock := Mock())
-    addresses, certificates = (
-        plan_addresses(["localhost"] * 4, 7000),
-        create_peer_certificates(tmp_path),
-    )
+    addresses = plan_addresses(["localhost"] * 3, 7000)
+    certificates = create_peer_certificates(tmp_path)
     observer, witness = (create_peers(index, addresses, certificates) for index in range(2))
-    for now, index in [(90, 3), (99.5, 2), (100, 1)]:
+
+    def deliver_status(receiver, status, now):
         clock.monotonic.return_value = now
-        witness._record_status(create_status(index))
-    observer._record_status(create_status(0))
-    observer._record_status(witness._create_own_status())
-    contact_times = list(map(observer.get_relayed_contact_time, (1, 2, 3)))
-    assert contact_times == [-math.inf, 99.5, -math.inf]
-    assert 2 not in observer._create_own_status().contact_ages
+        receiver._record_status(status)
+
+    # The clock of node 2 is 5,000 s ahead. Its second status to the observer takes 3 s.
+    deliver_status(observer, create_status(2, sent_at=5090), 90)
+    deliver_status(observer, create_status(2, sent_at=5091), 94)
+    assert observer.get_relayed_contact_time(2) == -math.inf
+    deliver_status(witness, create_status(1), 94)
+    deliver_status(witness, create_status(2, sent_at=5095), 98)
+    deliver_status(observer, witness._create_own_status(), 101)
+    assert observer.get_relayed_contact_time(2) == pytest.approx(95, abs=0.02)
 
 
 async def test_hung_or_lost_worker_neither_hides_progress_nor_blocks_the_answer(monkeypatch):

@@ -81,8 +81,10 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     cpu: CpuSupply = CpuSupply()
     round_trip_seconds: float | None = None
     """In a request: the last measurement of the link between its sender and its receiver."""
-    contact_ages: dict[int, int] = {}
-    """By peer, the milliseconds since its last status reached the node, if that was recent."""
+    sent_at: float = 0
+    """On the node's own monotonic clock."""
+    peer_sent_times: dict[int, float] = {}
+    """The `sent_at` of the last status of each peer."""
     upload_queue_seconds: float = 0
     """The estimated wait of a new upload for its admission."""
 

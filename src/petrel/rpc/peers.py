@@ -20,7 +20,6 @@ from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.connection import Connection
 from petrel.rpc.failure_detector import (
-    MAX_REPLY_AGE_SECONDS,
     ConnectionQuery,
     FailureDetector,
     SilentPeerError,
@@ -45,6 +44,8 @@ REQUESTER_PREFERENCE_FACTOR = 1.25
 UPGRADE_POLL_SECONDS = 0.02
 MIN_RISE_SECONDS = 0.006
 """A delayed ACK raises the kernel's average round-trip time by at most 40 ms / 8."""
+DRIFT_SECONDS = 0.01
+"""The most by which a peer's clock offset rises from one status to the next."""
 
 logger = structlog.get_logger()
 
@@ -65,6 +66,8 @@ class Peers(PeerTransport):
         self._retained_holders: set[int] = set()
         """Nodes whose status is overdue, but whose byte workers still reply to this node's."""
         self._contact_times: dict[int, float] = {}
+        self._clock_offsets: dict[int, float] = {}
+        """From each peer's clock to this node's, as its least delayed recent status shows."""
         self._links = LinkMeter()
         self._subscribers: set[asyncio.Event] = set()
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
@@ -357,28 +360,27 @@ class Peers(PeerTransport):
         return "connection closed"
 
     def _create_own_status(self) -> NodeStatus:
-        now = time.monotonic()
-        ages = {
-            index: round(1000 * (now - contact_time))
-            for index, contact_time in self._contact_times.items()
-            if now - contact_time < MAX_REPLY_AGE_SECONDS
-        }
-        return replace(self.statuses[self.node_index], contact_ages=ages)
+        times = {i: status.sent_at for i, status in self.statuses.items() if i != self.node_index}
+        own = self.statuses[self.node_index]
+        return replace(own, sent_at=time.monotonic(), peer_sent_times=times)
 
     def get_relayed_contact_time(self, node_index: int) -> float:
-        """Return when a third node last got a status from the node, as far as this one knows."""
-        contact_times = (
-            self._contact_times[index] - status.contact_ages[node_index] / 1000
-            for index, status in self.statuses.items()
-            if index != node_index and node_index in status.contact_ages
-        )
-        return max(contact_times, default=-math.inf)
+        """Return when the node last sent a status that reached a third node, on this node's clock.
+
+        A time of arrival would not do: a congested third node hears a dead one seconds later.
+        """
+        times = (s.peer_sent_times.get(node_index, -math.inf) for s in self.statuses.values())
+        return max(times) + self._clock_offsets.get(node_index, -math.inf)
 
     def _record_status(self, status: NodeStatus) -> bool:
         """Return whether the view has changed."""
         previous = self.statuses.get(status.node_index)
         self.statuses[status.node_index] = status
-        self._contact_times[status.node_index] = time.monotonic()
+        self._contact_times[status.node_index] = now = time.monotonic()
+        offset = (
+            math.inf if previous is None else self._clock_offsets.get(status.node_index, math.inf)
+        )
+        self._clock_offsets[status.node_index] = min(now - status.sent_at, offset + DRIFT_SECONDS)
         if has_changed := previous is None or not previous.is_equivalent(status):
             self._notify_subscribers()
         return has_changed
