@@ -56,11 +56,7 @@ class OwnerLoss(Scenario):
     async def run(self):
         async with asyncio.timeout(MAX_VIRTUAL_SECONDS), asyncio.TaskGroup() as group:
             tasks = self.cluster.start_nodes(group)
-            while not migrations.is_current(self.cluster.etcd.snapshot):
-                await asyncio.sleep(1)
-            await self.call_with_retries(self.enrol_sites)
-            await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
-            await asyncio.sleep(120)
+            await self.upload_all_sites_but_one()
             self.standby_counts = [
                 count_local_slices(self.cluster.nodes[standby], shard)
                 for shard, standby in STANDBY_BY_SHARD.items()
@@ -71,6 +67,13 @@ class OwnerLoss(Scenario):
             for task in tasks:
                 task.cancel()
         return labels
+
+    async def upload_all_sites_but_one(self):
+        while not migrations.is_current(self.cluster.etcd.snapshot):
+            await asyncio.sleep(1)
+        await self.call_with_retries(self.enrol_sites)
+        await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
+        await asyncio.sleep(120)
 
     async def upload_site(self, site_index):
         await self.call_with_retries(lambda node: self.send_upload(node, site_index, 0))

@@ -5,7 +5,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from petrel.metadata.cluster import migrations
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.rpc.client import PeerClient
@@ -33,11 +32,7 @@ class Burst(OwnerLoss):
     async def run(self):
         async with asyncio.timeout(MAX_VIRTUAL_SECONDS), asyncio.TaskGroup() as group:
             tasks = self.cluster.start_nodes(group)
-            while not migrations.is_current(self.cluster.etcd.snapshot):
-                await asyncio.sleep(1)
-            await self.call_with_retries(self.enrol_sites)
-            await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
-            await asyncio.sleep(120)
+            await self.upload_all_sites_but_one()
             caches = [node.core.slice_cache for node in self.cluster.nodes]
             counts = {
                 (index, shard): len(cache.get_offsets(1, shard))
