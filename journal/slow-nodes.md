@@ -41,4 +41,4 @@ Slow disks keep their own rule in the etcd supervisor. One rule for both was bui
 
 ## Not covered
 
-The rule misses a rate limit above 40 Mbit/s, one that drops packets without queueing them, and a node that is short of CPU. The SDK does not compare an upload's projected end with the deadline.
+The rule misses a rate limit above 40 Mbit/s, and one that drops packets without queueing them. A node that is short of CPU time has [its own rule](slow-cpus.md). The SDK does not compare an upload's projected end with the deadline.

@@ -80,8 +80,8 @@ def time_detection(nodes: list[Node], fault_name: str):
     pairs = list_host_pairs([NODE_COUNT - 1], range(NODE_COUNT))
     partition = drop_packets([(*pair, None) for pair in pairs])
     time.sleep(3)
-    failed_at = time.time()
     with nodes[-1].pause() if fault_name == "pause" else partition:
+        failed_at = time.time()  # On a busy machine, the injection takes seconds.
         time.sleep(12)
     delays = [
         round(datetime.fromisoformat(record["timestamp"]).timestamp() - failed_at, 1)
