@@ -40,7 +40,7 @@ Reading each upload back at its last write would have been simpler than generati
 
 ## Costs
 
-- Deallocating an aborted attempt also changes a log's generation, so the uploads then in progress on that log are verified once.
+- Deallocating an aborted attempt also changes a log's generation, so the uploads then in progress on that log are verified once. It therefore [waits for the end of a burst](bugs/aborted-attempts-make-holders-reread-a-burst.md).
 - A log that is lost after an upload's last write is found by the repair loop, like a file after its sync before.
 - Fragments stay in the gateway's memory until their sync, so the transfer budget rose from 32 to 64 MiB per two cores.
 

@@ -18,7 +18,13 @@ One worker writes an attempt, so a request that arrives anywhere else is relayed
 
 Three nodes are 70 ms apart. A site sends 16 MB at 100 Mbit/s, starting 5 s before the deadline, and its connection is reset once. The machine was shared, and lost up to half of its CPU time to other tenants.
 
-RELAY_TABLE
+| Three alternating runs, which overlapped | Without the reset, s | With it, s | Requests | Saved in its round |
+|---|---|---|---|---|
+| Before | 3.4, 3.0, 3.5 | 16.1, 14.8, 15.2 | 14, 14, 16 | 0 of 3 |
+| Reading ahead, without the return | 3.5, 3.6, 2.9 | 21.8, 7.9, 5.3 | 12, 5, 5 | 2 of 3 |
+| **Both** | 3.0, 3.8, 2.2 | 4.0, 3.6, 3.2 | 4, 4, 4 | 3 of 3 |
+
+The cause of the run of 21.8 s is not established. Its chunks did not grow, and the relay then reported a call's time only with the next call of the same request. It now also reports the last one, which a test shows, but which was not timed.
 
 ## Probes and chunks
 
@@ -34,13 +40,13 @@ The remaining probes were those of uploads that waited for their turn, which [no
 
 ## The failures of a round without a fault
 
-Those five rounds show where they come from.
+The first three of those rounds had no failed node, and the causes are inferred from the nodes' logs.
 
 | Failure | Per round | Cause |
 |---|---|---|
 | `timeout` | 44 to 1,469 | They follow the size of the teacher file, with 44 for 2.9 MB and 1,469 for 22 MB, so most are probably those of downloads. The benchmark counts both together |
-| `unavailable` | 245 to 856 | A node that loses 40% to 65% of its CPU time to other tenants gets no linearizable read within 5 s. All of its 222 uploads then fail over |
-| `not_durable` | 18 to 242 | Such a node takes two healthy holders for unreachable, which fails all of its uploads. 165 to 281 uploads per round began again, about as many as those gateways lacked |
+| `unavailable` | 245 to 856 | A node that loses 40% to 65% of its CPU time to other tenants gets no linearizable read within 5 s. Its uploads then fail over |
+| `not_durable` | 18 to 242 | Such a node takes two healthy holders for unreachable, which fails all of its uploads. 235 to 281 uploads per round began again, in round 3 about as many as three such gateways lacked |
 
 The benchmark does not count a failed return to the gateway, so the last row is a lower bound.
 

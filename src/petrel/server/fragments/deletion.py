@@ -13,20 +13,21 @@ from petrel.storage.fragment_store import FragmentStore
 Listing = dict[RoundKey, set[str]]
 """The IDs of attempts, by round."""
 
+MIN_LIVE_ATTEMPT_COUNT = 4
 MAX_POSTPONED_FRACTION = 1 / 8
 """Of a round's stored attempts."""
 
 
 class FragmentDeleter:
-    """While `may_postpone`, it keeps a few aborted attempts.
+    """While `has_free_space` and uploads are in progress, it keeps a few aborted attempts.
 
     Deleting one modifies the logs, so every upload in progress must be read back from the disk.
     """
 
     def __init__(
-        self, store: MetadataStore, fragments: FragmentStore, may_postpone: Callable[[], bool]
+        self, store: MetadataStore, fragments: FragmentStore, has_free_space: Callable[[], bool]
     ) -> None:
-        self._may_postpone = may_postpone
+        self._has_free_space = has_free_space
         self._store = store
         self._fragments = fragments
         self._saved: dict[RoundKey, tuple[Snapshot, set[str]]] = {}
@@ -55,13 +56,14 @@ class FragmentDeleter:
             uploads = snapshot.get_changes(table, last_snapshot).values()
             saved_ids.update(upload.attempt_id for upload in uploads if upload)
             self._saved[key] = snapshot, saved_ids
-        kept_fraction = MAX_POSTPONED_FRACTION if self._may_postpone() else 0
-        return any(
-            not needs_round(snapshot, key.round_number)
-            or len(ids - self._saved[key][1] - list_live_attempts(snapshot, key.round_number))
-            > kept_fraction * len(ids)
-            for key, ids in listing.items()
-        )
+        for key, ids in listing.items():
+            live_ids = list_live_attempts(snapshot, key.round_number)
+            may_postpone = len(live_ids) >= MIN_LIVE_ATTEMPT_COUNT and self._has_free_space()
+            kept_count = MAX_POSTPONED_FRACTION * len(ids) if may_postpone else 0
+            aborted_count = len(ids - self._saved[key][1] - live_ids)
+            if aborted_count > kept_count or not needs_round(snapshot, key.round_number):
+                return True
+        return False
 
     def _list_attempts(self, task: str) -> Listing:
         keys = [key for key in self._fragments.list_rounds() if key.task == task]

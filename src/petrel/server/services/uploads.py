@@ -26,7 +26,7 @@ class UploadServices:
         self.fragment_deleter = FragmentDeleter(
             store,
             core.data.fragments,
-            lambda: core.load.is_busy and peers.node_index in peers.list_writable_nodes(),
+            lambda: peers.node_index in peers.list_writable_nodes(),
         )
         self.attempt_budget = AttemptBudget(store, peers, proxy_sets)
         saver = UploadSaver(store, proxy_sets, catalog.receipts, keyring, core.keys, get_time)
