@@ -49,7 +49,7 @@ One real node sent 7.5 MB to each of 40 sites with the national links, through a
 | Reno, 288, 2 s | 8.3 | 9.9, 10.0, 10.1 | 8.7, 8.6 |
 | Reno, 192, 2 s | 12.5 | 16.6, 16.2 | 12.7, 12.7 |
 
-The fixed buffer clearly wins only with a loss-based algorithm behind a queue of seconds. There it also cut a health probe's delay from 2 s to under 0.5 s, and 2 s is the failure detector's timeout. It would limit every distant site to 256 KiB per round trip, so it is not built. Starting slow links first was not tried.
+The fixed buffer clearly wins only with a loss-based algorithm behind a queue of seconds. There it also cut a health probe's delay from 2 s to under 0.5 s, and 2 s is the failure detector's timeout. It would limit every distant site to 256 KiB per round trip, so it is not built. Starting slow links first was not tried. [A later design](download-scheduling.md) sizes the buffer for each path.
 
 ## Duplicate downloads
 
@@ -89,7 +89,7 @@ Wrong guesses:
 
 - **The state on only f + 1 nodes before the publication.** The publication already waits for only the fastest f + 1, and each of those would receive as much as now. In the national run, the state was synced before the codes.
 - **Publishing before the state is durable.** It would save under 0.2 s, and backups, retractions and upgrades would have to handle a version without a state.
-- **Downloading ranges from two nodes.** It looked worth about 1 s, if sites chose nodes at random. The second national run was less even: nodes served 210 to 543 requests for version 3, repetitions included, and finished after 8.9 to 20.5 s. This is the next thing to try, or an even assignment of the sites.
+- **Downloading ranges from two nodes.** It looked worth about 1 s, if sites chose nodes at random. The second national run was less even: nodes served 210 to 543 requests for version 3, repetitions included, and finished after 8.9 to 20.5 s. Nodes now [move downloads](download-scheduling.md) instead.
 
 ## The SDK of 0.4.0
 
