@@ -45,7 +45,8 @@ their bytes.
 - A higher `mmap` threshold changed the blocks from 0.38 to 0.34 s, within the noise, and was not adopted.
 
 **The wrong guess** was that the analysis is the 2.3 s. It is about a third. The rest is spread thinly: opening the
-workspace (0.07 s), copying the 60 MB sample, and rebuilding 6,000 ciphers in each worker, which is now lazy (44 ms to 7).
+workspace (0.07 s), copying the 60 MB sample, and rebuilding 6,000 ciphers in each worker, which is now lazy (128, 47 and 43 ms
+before; 6, 91 and 7 ms after).
 No kernel could reach the goal, so the work had to move before the close.
 
 ## Before the close

@@ -12,6 +12,6 @@ usual duration, which included each node's own queue.
 **Fix.** Findings go only to fit nodes, one per core. A standby takes waiting ones, and once idle, repeats a running
 one. The owner drops its queued findings once the statistics are recorded. In one run without any verdict on the slow
 node, a publication took 1.2 s, 1.1 to 1.3 s beside the slow node, and 1.3 s with it dead. Alternating runs of both
-versions timed out on an overloaded machine.
+versions timed out on an overloaded machine. One later run there took 2.6 s, 2.8 to 3.9 s, and 4.4 s.
 
 **Test.** `tests/server/test_finding_dispatch.py` stalls an owner, with the takeover by time disabled.
