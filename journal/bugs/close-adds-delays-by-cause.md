@@ -13,7 +13,7 @@ A site's waits at several nodes add up. And the time for a retry counted from th
 
 - A node is faulty if it gives no report, if its service has been interrupted for over 4 s for any reason, or if it replaces a byte worker.
 - A fault counts for 10 s after its end, and for 60 s while an upload is in progress, whose site may have moved. One from before the round does not count. Nor does a node that has refused requests for over 60 s.
-- Around the deadline, each report pings all byte workers. An unanswered ping holds the close until the worker answers or is replaced.
+- Around the deadline, each report pings all byte workers. An unanswered ping holds the close until the worker answers or is replaced. So does, for up to 10 s, a disk probe that has been pending for 0.5 s while a quorum's probes have ended. The first version lacked that: with two disks frozen 2 s before the deadline, and sites that had not begun an attempt yet, four runs of five closed at once.
 - A lost attempt, or one of a silent gateway, holds the close for 60 s from the loss. So does one that met a full disk, if the other disks suffice for a retry.
 - A node that has withdrawn reports no uploads, and etcd's records decide as for a dead one. A session that waits for a hung disk would otherwise hold the close without a limit.
 

@@ -70,6 +70,20 @@ async def test_pending_probe(tmp_path, may_sync, responsive_count, get_commit_ti
             await monitor.check_disk()
 
 
+@pytest.mark.parametrize(("responsive_count", "is_silent"), [(3, True), (2, False)])
+async def test_close_knows_of_a_probe_that_a_quorum_has_overtaken(
+    tmp_path, may_sync, monkeypatch, responsive_count, is_silent
+):
+    monkeypatch.setattr(hung_disk, "MAX_SILENCE_SECONDS", TIMEOUT_SECONDS)
+    monitor = create_monitor(tmp_path, responsive_count, time.monotonic, Counter())
+    probe = monitor._start_probe()
+    await monitor._check_early(probe, time.monotonic())
+    assert (monitor.get_silence_start() < math.inf) == is_silent
+    may_sync.set()
+    await probe
+    assert monitor.get_silence_start() == math.inf
+
+
 async def test_probe_that_ends_with_those_of_the_quorum_is_no_hang(tmp_path, may_sync, monkeypatch):
     monitor = create_monitor(tmp_path, 4, lambda: -math.inf, Counter())
 
@@ -78,6 +92,7 @@ async def test_probe_that_ends_with_those_of_the_quorum_is_no_hang(tmp_path, may
         may_sync.set()
         return True
 
+    monkeypatch.setattr(hung_disk, "EARLY_CHECK_SECONDS", TIMEOUT_SECONDS)
     monkeypatch.setattr(monitor, "_probe_other_disks", end_common_stall)
     await monitor.check_disk()
     assert not monitor.is_hung

@@ -6,6 +6,7 @@ quorum of other nodes complete a probe (journal/bugs/hung-disks-stall-the-majori
 """
 
 import asyncio
+import math
 import os
 import tempfile
 import time
@@ -26,6 +27,9 @@ from petrel.server.methods.nodes import PROBE_DISK
 INTERVAL_SECONDS = 1.0
 SUSPICION_INTERVAL_COUNT = 3
 """One more precedes the verdict. In 4 s, a disk of 150 MB/s syncs 16 workers' largest commits."""
+EARLY_CHECK_SECONDS = 0.5
+MAX_SILENCE_SECONDS = 10.0
+"""By then the node has withdrawn, and the close counts that as a fault."""
 HUNG_DISK_REASON = (
     "The node's disk hangs, so the other nodes do its work. It returns once the disk responds."
 )
@@ -45,6 +49,13 @@ class HungDiskMonitor:
         self._fetch_commit_time = fetch_commit_time
         self._file: FileIO | None = None
         self._probe: asyncio.Task[None] | None = None
+        self._overtaken_probe: tuple[asyncio.Task[None] | None, float] = None, math.inf
+
+    def get_silence_start(self) -> float:
+        """Return the monotonic start of a pending probe that a quorum has overtaken, or inf."""
+        probe, started_at = self._overtaken_probe
+        is_recent = time.monotonic() < started_at + MAX_SILENCE_SECONDS
+        return started_at if probe and not probe.done() and is_recent else math.inf
 
     async def handle_probe(self, _: Empty) -> Empty:
         if not (await asyncio.wait([self._start_probe()], timeout=PROBE_DISK.timeout_seconds))[0]:
@@ -57,6 +68,8 @@ class HungDiskMonitor:
             self.is_hung = False  # The other nodes are no quorum.
             return
         probe, started_at = self._start_probe(), time.monotonic()
+        if not self.is_hung:
+            spawn_task(self._check_early(probe, started_at))
         if await _wait_for_intervals(probe, SUSPICION_INTERVAL_COUNT):
             if self.is_hung:
                 logger.info("disk responds again")
@@ -72,6 +85,12 @@ class HungDiskMonitor:
                 logger.warning("disk hangs", seconds=round(idle_seconds, 1))
                 self.is_hung = True
         await asyncio.shield(probe)
+
+    async def _check_early(self, probe: asyncio.Task[None], started_at: float) -> None:
+        """A close cannot wait for the verdict to learn that sites may be waiting for this disk."""
+        await asyncio.wait([probe], timeout=EARLY_CHECK_SECONDS)
+        if not probe.done() and await self._probe_other_disks() and not probe.done():
+            self._overtaken_probe = probe, started_at
 
     async def _probe_other_disks(self) -> bool:
         """Return whether a quorum of the other voters has completed a sync."""

@@ -16,7 +16,6 @@ from petrel.server.cpu_meter import CpuMeter
 from petrel.server.download_balancer import DownloadBalancer
 from petrel.server.fitness import FitnessMonitor
 from petrel.server.health import NodeHealth, join_cluster
-from petrel.server.hung_disk import HungDiskMonitor
 from petrel.server.membership_changes import MembershipChanges
 from petrel.server.node_reports import NodeReporter
 from petrel.server.processes.launcher import Launcher
@@ -67,9 +66,7 @@ class Services(TaskServices):
             self.catalog.blob_reconciler,
             self._count_repairs,
             core.fragments,
-            HungDiskMonitor(
-                peers, core.fragments.store.directory, core.byte_workers.fetch_commit_time
-            ),
+            core.hung_disk,
             self._describe_step_failure,
             data_path,
             directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH).get_expiry,

@@ -23,9 +23,11 @@ from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.tiles import TileReader
+from petrel.server.hung_disk import HungDiskMonitor
 from petrel.server.node_load import NodeLoad
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.processes.launcher import Launcher
+from petrel.server.processes.supervisor import WorkerHealth
 from petrel.server.reference_directory import create_reference_directory
 from petrel.server.resources import detect_budget
 from petrel.server.services.connections import Connector
@@ -88,6 +90,9 @@ class CoreServices:
         self.byte_workers = ByteWorkerPool(launcher, worker_config)
         epoch.on_increment = self.byte_workers.set_epoch
         self.fragments = LocalFragments(data.fragments)
+        self.hung_disk = HungDiskMonitor(
+            peers, data.fragments.directory, self.byte_workers.fetch_commit_time
+        )
         self.slice_cache = SliceCache(budget.cache_bytes)
         self.fragment_reader = FragmentReader(peers)
         self.tiles = self._create_tile_reader()
@@ -113,6 +118,11 @@ class CoreServices:
     def _create_tile_reader(self) -> TileReader:
         fetch_slices, store = self.byte_workers.fetch_slices, self.data.fragments
         return TileReader(self.peers, fetch_slices, store, self.slice_cache, self.compute_pool)
+
+    async def check_workers(self) -> WorkerHealth:
+        """A disk that may hang blocks the byte workers' requests, although they answer pings."""
+        silent_since, failed_at = await self.byte_workers.ping_workers()
+        return WorkerHealth(min(silent_since, self.hung_disk.get_silence_start()), failed_at)
 
     def _is_blob_lost(self, name: BlobName) -> bool:
         return bool(self.store.snapshot.get(records.LOST_FILES, str(name)))

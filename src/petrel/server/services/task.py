@@ -34,7 +34,7 @@ class TaskServices:
             lambda: store.stall_seconds,
             uploads.gateway.record_outage,
             lambda: list_rounds(store.snapshot),
-            core.byte_workers.ping_workers,
+            core.check_workers,
         )
         worker = ScreeningWorker(store, catalog.planner, core.tiles, core.keyring)
         screener = Screener(peers, catalog.planner, publishing.parents, worker)
