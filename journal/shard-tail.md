@@ -52,7 +52,14 @@ We read these causes from the logs and the code. The changes have tests, but thi
 
 One node with 6,000 sites and nine national shards, on six cores, took 1.13 s and 5.2 core-s, with its workers over 80% busy (one run). Caching during the burst cost 9.7 core-s, against about 250 for a national node's burst. Encoding a slice takes 3 ms, and loading the inputs 30 ms. So the expected per-shard overheads do not exist, and delivery and assembly were left as they were.
 
-Half of the time copies rows from the cache into a tile. `experiments/tile_copies.py`, in CPU milliseconds per shard:
+The experiment's `healthy` scenario, in two alternating runs on the overloaded machine. They show no difference in the burst that exceeds the noise.
+
+| | Burst, s | Shards, s | Servers' core-s | Largest node, MiB: first round; second |
+|---|---|---|---|---|
+| Before | 23.8, 30.4 | 3.3, 2.8 | 121, 145 | 789, 763; 1,133, 743 |
+| After | 22.9, 37.4 | 2.3, 2.7 | 117, 164 | 908, 751; 697, 700 |
+
+Half of a national shard's time copies rows from the cache into a tile. `experiments/tile_copies.py`, in CPU milliseconds per shard:
 
 | Rows reach the kernel by | Three alternating runs |
 |---|---|
