@@ -8,7 +8,7 @@ In a national run of 0.5.0, the cluster idled for 5 to 24 s while one slow serve
 
 `experiments/slow_server.py late-verdict:DESIGN` has nine nodes with quotas of 0.55 cores, k = 4, and 300 sites with 1.1 GB of votes. One node has a third of that quota, and gets its verdict 3 s into the burst. The round closes at its last receipt, and every teacher was checked. Bytes are all loopback traffic, per uploaded byte.
 
-The machine was shared. Its load then rose until it lost over 40% of its CPU time to other tenants, so **we did not get three comparable runs of any design.** The table has every run. Parentheses mark those on the overloaded machine, and an asterisk those with 400 sites. The bytes are the more reliable figure.
+The machine was shared. Its load then rose until it lost over 40% of its CPU time to other tenants, so **we did not get three comparable runs of any design.** The table has every run that finished; one more exceeded its 200 s on the overloaded machine. Parentheses mark those on the overloaded machine, and an asterisk those with 400 sites. The bytes are the more reliable figure.
 
 | Design | Burst, s | Shards, s | Bytes before the close | Bytes after it |
 |---|---|---|---|---|
