@@ -20,13 +20,29 @@ cores of a shared machine, whose steal time reached 52% in the last quarter of a
 
 The tests of the SDK's randomized backoff and endpoint order also passed 300 times each.
 
-**No failure was a race.**
+**No failure showed a race.** The first and the third test below later passed once on a quieter
+machine, without delays. The second was not repeated.
 
 | Test | Cause |
 |---|---|
 | `test_five_nodes_grow_to_nine_and_shrink_to_five[replicated]`, and the node removal in `test_several_tasks.py` | Overload. A publication took up to 19 and 9 s, and the node change waits for the backlog, so it exceeded its timeout |
 | `test_restarts_beside_a_silent_minority_need_no_operator[5]` | Overload. The nodes took 15 to 24 s only to start again, and `cluster restart` exceeded its timeout |
 | `test_node_with_a_slow_cpu_is_reported_and_still_serves` | It failed on any node with over four cores. That had been fixed meanwhile |
+
+## The simulated cluster is not deterministic
+
+Six runs of `tests/server/test_simulated_cluster.py`'s scenario with seed 0 ended at six different etcd
+revisions, from 115 to 181, also within one process. The source was not traced; attempt IDs, the wall
+clock and sets of objects are candidates. Each run of a test on that cluster is therefore a new draw,
+and a seed does not reproduce a failure. The tests that assert exact counts or a detection were repeated:
+
+| Test | Runs | Failures |
+|---|---|---|
+| `test_only_assigned_shards_are_cached_while_uploads_wait` | 41 | 0 |
+| `test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal` | 28 | 0 |
+| `test_forgotten_idempotency_keys_are_detected` | 25 | 0 |
+
+So few runs exclude only rates above about 10%.
 
 ## What this does not show
 
