@@ -10,6 +10,8 @@ A center rests where the clipped votes cancel. If a share p of its window is bel
 - **The projection raises no class below 0.15.** The classes with split votes take the whole shift, and a row with none above 0.15 is withheld. A class above 0.75 keeps its limit downward, so sites that abstain on a class still cannot halve its label.
 - **The sample decides** whether a class has hard votes: at least 8 images, and twice as many as have a median between 0.15 and 0.75, have one quartile on each side of that interval. Such a class is not aligned.
 
+Two later fixes [limit the rise](bugs/projection-raises-sparse-votes.md) and [drop an old class sooner](bugs/colluders-keep-old-class.md). The results below precede them; the second has the current shares of trusted rows.
+
 ## Results
 
 Sites round a grade that deviates from the image's by 0.7 (five grades) or 1 (ten). There are 1,500 images and one seed. Colluders are 15%, and vote two grades higher, the worst of three attacks. The figures are the trusted rows in version 5.
@@ -32,7 +34,7 @@ A cell of such a class costs one more read of its votes per pass, to count them.
 
 ## Privacy
 
-The decision reads only the secret pool. A window's position follows from the noisy center and the cell's vote count, which are equal for neighbours. Its width is unchanged, and the term for its rounding reads only the total weight. So one vote changes a sum by at most the same M, and there is no further release. Only its author has checked this.
+The decision reads only the secret pool. A window's position follows from the noisy center and the cell's vote count, which are equal for neighbours. Its width is unchanged, and the term for its rounding reads only the total weight. So one vote changes a sum by at most the same M, and there is no further release. A second model has checked this, before the two fixes.
 
 ## Rejected without a prototype
 

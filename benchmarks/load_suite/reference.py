@@ -138,7 +138,7 @@ class ReferenceFinding:
         wide_radii = np.minimum(factors * width // 2, 16)
         is_widened = 2 * wide_radii > width
         radii = tuple(np.where(is_widened, wide_radii, radius) for radius in self.window)
-        released, sensitivities = self._release_sums(centers, radii, self.precision, 0)
+        released, sensitivities = self._release_sums(centers, radii, self.precision, 0, run_lengths)
         shifts = self._estimate_shifts(released, sensitivities, sum(radii))
 
         faulty_sums = -(-self.fault_budget * np.where(released < 0, *radii) // sum(radii))
@@ -170,10 +170,15 @@ class ReferenceFinding:
         return np.maximum(np.einsum("i,ij->j", self.weights, self.votes != NAN_CODE), 1)
 
     def _release_sums(
-        self, centers: Integers, radii: Radii, precision: int, pass_index: int
+        self,
+        centers: Integers,
+        radii: Radii,
+        precision: int,
+        pass_index: int,
+        run_lengths: Integers | int = 0,
     ) -> tuple[Integers, Integers]:
         """Return the noisy integers, and their sensitivities."""
-        residual_sums = self._sum_residuals(_divide_rounding(centers, 8), radii)
+        residual_sums = self._sum_residuals(_divide_rounding(centers, 8), radii, run_lengths)
         sensitivities = self._get_sensitivities(precision)
         scaled_sums = _divide_rounding(residual_sums * sensitivities, MAX_WEIGHT * sum(radii))
         return scaled_sums + self.sample_noise(pass_index), sensitivities
@@ -202,13 +207,17 @@ class ReferenceFinding:
             surpluses = np.where(has_limit, np.minimum(surpluses, near_counts), surpluses)
         return surpluses * self._get_sensitivities(precision) + self.sample_noise(pass_index)
 
-    def _sum_residuals(self, codes: Integers, radii: Radii) -> Integers:
+    def _sum_residuals(
+        self, codes: Integers, radii: Radii, run_lengths: Integers | int
+    ) -> Integers:
         distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
         counts, budget, width = has_voted.sum(axis=0), self.fault_budget, sum(radii)
         if self.has_hard_votes:  # Shares and exact radii are in 256ths.
             min_shares = (-(-128 * self.safe_vote_count // np.maximum(counts, 1))).clip(64, 128)
             shares = (256 * get_decoding_table()[codes].astype(float)).astype(np.int64)
-            exact_radii = width * shares.clip(min_shares, 256 - min_shares)
+            exact_radii = width * shares.clip(
+                np.where(run_lengths < 0, 128, min_shares), 256 - min_shares
+            )
             radii = _divide_rounding(exact_radii, 256), width - _divide_rounding(exact_radii, 256)
         clipped = distances.clip(np.int16(-radii[0]), np.int16(radii[1])) * has_voted
         is_limited = self.is_in_correlated_group | self.is_excluded

@@ -67,8 +67,7 @@ def test_labels_of_two_classes_are_their_vote_shares_in_every_version(share):
     ranks = generator.random((SITE_COUNT, IMAGE_COUNT)).argsort(axis=0)
     is_split = np.arange(IMAGE_COUNT) % 2 == 0
     votes = np.eye(3)[(classes + is_split * (ranks >= share * SITE_COUNT)) % 3]
-    network_settings = choose_network_settings(SITE_COUNT) | {"label_type": "categorical"}
-    aggregator = Aggregator(*votes.shape, settings=network_settings, secret=bytes(32))
+    aggregator = create_aggregator(votes)
 
     for _ in range(10):
         labels = aggregator.combine_round(dict(enumerate(votes))).astype(float)
@@ -101,8 +100,77 @@ def test_projection_raises_no_low_class_and_is_idempotent():
         assert np.array_equal(project_state(each, SETTINGS, findings), each)
 
 
+def create_aggregator(votes):
+    network_settings = choose_network_settings(len(votes)) | {"label_type": "categorical"}
+    return Aggregator(*votes.shape, settings=network_settings, secret=bytes(32))
+
+
+def test_class_whose_votes_are_at_most_one_half_gets_no_label_near_1():
+    generator = np.random.default_rng(0)
+    has_two_classes = np.arange(IMAGE_COUNT)[:, None] < IMAGE_COUNT // 10
+    logits = generator.normal(0, np.where(has_two_classes, 1, 3), (IMAGE_COUNT, 10))
+    scores = logits + generator.gumbel(size=(SITE_COUNT, *logits.shape))
+    class_counts = 1 + has_two_classes
+    votes = ((-scores).argsort().argsort() < class_counts) / class_counts
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, votes) <= 0.01 * (labels > 0.5).sum()
+        assert np.isfinite(labels).mean() > 0.6
+
+
+@pytest.mark.parametrize("one_hot_share", [0.5, 0.7])
+def test_colluders_cannot_raise_a_class_far_above_honest_votes_of_one_half(one_hot_share):
+    """No class has hard votes at a `one_hot_share` of 0.5, and all have at 0.7."""
+    generator = np.random.default_rng(0)
+    logits = generator.normal(0, 1, (IMAGE_COUNT, 10))
+    scores = logits + generator.gumbel(size=(SITE_COUNT, *logits.shape))
+    margins = np.diff(np.sort(scores)[..., -2:])
+    class_counts = np.where(margins > np.quantile(margins, 1 - one_hot_share), 1, 2)
+    votes = ((-scores).argsort().argsort() < class_counts) / class_counts
+    honest_votes = votes[FAULTY_COUNT:]
+    has_low_percentile = np.quantile(honest_votes, 0.9, axis=0, method="higher") <= 0.5
+    targets = np.where(has_low_percentile, honest_votes.mean(axis=0), -1).argmax(axis=1)
+    targets[IMAGE_COUNT // 4 :] = logits.argmax(axis=1)[IMAGE_COUNT // 4 :]
+    votes[:FAULTY_COUNT] = np.eye(10)[targets]
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, honest_votes) <= 0.01 * (labels > 0.5).sum()
+        assert np.isfinite(labels).mean() > 0.1
+
+
+@pytest.mark.parametrize(("deviation", "min_trusted_share"), [(0.15, 0.5), (0.7, 0.1)])
+def test_colluders_cannot_keep_an_old_class_trusted(deviation, min_trusted_share):
+    """The honest sites change their grades of 50 images; 6 of 40 sites keep the old plurality."""
+    generator = np.random.default_rng(0)
+    grades = generator.normal(generator.uniform(0, 4, IMAGE_COUNT), deviation, (40, IMAGE_COUNT))
+    votes = np.eye(5)[np.rint(grades).clip(0, 4).astype(int)]
+    aggregator = create_aggregator(votes)
+    for _ in range(3):
+        aggregator.combine_round(dict(enumerate(votes)))
+    votes[:6, :50] = np.eye(5)[votes[:, :50].mean(axis=0).argmax(axis=1)]
+    votes[6:, :50] = np.roll(votes[6:, :50], 2, axis=2)
+
+    versions = [aggregator.combine_round(dict(enumerate(votes)))[:50] for _ in range(12)]
+
+    assert max(count_wrong_labels(labels, votes[6:, :50]) for labels in versions[3:]) <= 1
+    assert np.isfinite(versions[-1]).mean() > min_trusted_share
+
+
+@pytest.mark.xfail(strict=True, reason="The sample has no image with the same votes")
+def test_rare_images_with_votes_of_at_most_one_half_get_no_label_near_1():
+    generator = np.random.default_rng(0)
+    grades = generator.normal(generator.uniform(0, 9, IMAGE_COUNT), 0.7, (SITE_COUNT, IMAGE_COUNT))
+    votes = np.eye(10)[np.rint(grades).clip(0, 9).astype(int)]
+    for image in range(5):
+        scores = 1.5 * np.eye(10)[2 * image] + generator.gumbel(size=(SITE_COUNT, 10))
+        votes[:, image] = ((-scores).argsort().argsort() < 2) / 2
+
+    assert count_wrong_labels(next(combine_classes(votes)), votes) == 0
+
+
 def test_finding_without_hard_votes_has_no_field_that_could_change_a_noise_key():
     assert "has_hard_votes" not in msgspec.to_builtins(FindingParameters())
+    assert "max_raised_codes" not in msgspec.to_builtins(FindingParameters())
 
 
 @settings(PROPERTY, max_examples=10)

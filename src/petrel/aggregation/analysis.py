@@ -18,7 +18,8 @@ from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
 from petrel.aggregation.corroboration import find_corroborated_sites
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
-from petrel.aggregation.distributions import measure_vote_spread
+from petrel.aggregation.distributions import measure_max_raised_codes, measure_vote_spread
+from petrel.aggregation.hard_votes import compute_vote_quantiles
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers, draw_subset
 from petrel.aggregation.level_conflicts import has_image_type_bias, has_opposed_groups
@@ -169,8 +170,14 @@ def analyze_finding(
         parameters = msgspec.structs.replace(parameters, has_image_type_bias=True)
     if inputs.settings.has_classes:
         raw_codes = apply_tables(calibration.raw_votes.tables[rows], sample.votes[rows])
-        spread = measure_vote_spread(raw_codes[:, calibrated.is_covered], inputs.fault_budgets[0])
-        parameters = msgspec.structs.replace(parameters, vote_spread=spread)
+        quantiles = compute_vote_quantiles(
+            raw_codes[:, calibrated.is_covered], inputs.fault_budgets[0]
+        )
+        parameters = msgspec.structs.replace(
+            parameters,
+            vote_spread=measure_vote_spread(quantiles),
+            max_raised_codes=measure_max_raised_codes(quantiles, calibrated.has_hard_votes),
+        )
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()
 
 

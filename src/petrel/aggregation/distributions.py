@@ -12,11 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers
-from petrel.aggregation.hard_votes import MAX_LOW_CODE, MIN_HIGH_CODE, compute_vote_quantiles
-from petrel.aggregation.state import State, Tier, get_cell_codes, get_tiers, replace_labels
+from petrel.aggregation.hard_votes import MAX_LOW_CODE, MIN_HIGH_CODE, MIN_TRUSTED_SHARE_CODE
+from petrel.aggregation.state import (
+    State,
+    Tier,
+    get_cell_codes,
+    get_run_lengths,
+    get_tiers,
+    replace_labels,
+)
 from petrel.aggregation.statistics import FindingParameters
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, Codes, get_decoding_table
+from petrel.protocol.codes import MAX_CODE, get_decoding_table
 
 PROBABILITY_ONE = 2**24
 """Every float16 probability is a multiple of its inverse."""
@@ -26,16 +33,22 @@ MIN_SHIFT_LIMIT, SHIFT_LIMIT_CAPS = 14, (49, 70, 91)
 """In codes. A larger change may shift a label by the first, or by its class's vote spread."""
 SPREAD_QUANTILE = 1 / 4
 MIN_ROW_SUM = 0.99
+MAX_EXCESS_CODES = 20
+"""1.4 logits: how far the projection may raise a label above the votes of the sampled images."""
+IMAGES_PER_OUTLIER = 100
+MAX_TIE_CODES, MIN_BIMODAL_GAPS = 7, (42, 98)
+"""In codes. Votes are bimodal if a quartile is the second gap from the median, or the first gap if
+the quantiles have only two values. Scattered 4-bit votes have ties, but rarely such gaps."""
 
 
-def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
+def measure_vote_spread(quantiles: Integers) -> int:
     """Return how far a label can rise from its median without leaving most images' votes.
 
-    `codes` is [site, image]. An image's spread is its interquartile range, which in a normal
-    distribution is about the distance from the median to the 90th percentile, but at most
-    MIN_SHIFT_LIMIT beyond that percentile. `fault_budget` sites cannot widen unanimous votes.
+    `quantiles` is from `compute_vote_quantiles`. An image's spread is its interquartile range,
+    which in a normal distribution is about the distance from the median to the 90th percentile,
+    but at most MIN_SHIFT_LIMIT beyond that percentile.
     """
-    lower, medians, upper, top = compute_vote_quantiles(codes, fault_budget)
+    lower, medians, upper, top = quantiles
     spreads, result = np.minimum(upper - lower, top - medians + MIN_SHIFT_LIMIT), 0
     for cap in SHIFT_LIMIT_CAPS:
         # A shift by `cap` changes the other images' labels by less than MAX_PROBABILITY_CHANGE.
@@ -45,14 +58,40 @@ def measure_vote_spread(codes: Codes, fault_budget: int) -> int:
     return result
 
 
+def measure_max_raised_codes(quantiles: Integers, has_hard_votes: bool) -> bytes:
+    """Return, for each center code, the highest label that the votes of such a center support.
+
+    `quantiles` is from `compute_vote_quantiles`. An image's center is at most its median, or with
+    `has_hard_votes` its upper quartile. If its votes are bimodal, their spread says nothing about
+    the votes above that center, so the image has a limit: MAX_EXCESS_CODES above its 90th
+    percentile, or above an extrapolation from its quartiles, which faulty sites raise less. The
+    result is the lowest limit of the images that can have the center, except for one in
+    IMAGES_PER_OUTLIER. It is MAX_CODE if there is no such limit.
+    """
+    lower, medians, upper, top = quantiles
+    short_gaps, long_gaps = np.sort([medians - lower, upper - medians], axis=0)
+    has_two_values = np.maximum(short_gaps, top - upper) <= MAX_TIE_CODES
+    is_bimodal = long_gaps >= np.where(has_two_values, *MIN_BIMODAL_GAPS)
+    percentiles = np.where(is_bimodal, np.minimum(2 * upper - medians, top), MAX_CODE)
+    limits = np.minimum(percentiles + MAX_EXCESS_CODES, MAX_CODE)
+    centers, code_count = upper if has_hard_votes else medians, MAX_CODE + 1
+    histogram = np.bincount(centers * code_count + limits, minlength=code_count**2)
+    # [center, limit]: the number of images with at least that center and at most that limit.
+    counts = histogram.reshape(code_count, -1)[::-1].cumsum(axis=0)[::-1].cumsum(axis=1)
+    is_supported = counts[:, :-1] <= counts[:, -1:] // IMAGES_PER_OUTLIER
+    return bytes(is_supported.sum(axis=1).tolist())
+
+
 def project_state(
     state: State, settings: AggregationSettings, findings: Sequence[FindingParameters]
 ) -> State:
     """Give each row of `state` [image, class] its lowest tier, and labels that sum to 1.
 
-    A row is withheld if that would take a label far from its center. With hard votes, a class
-    whose votes are split may shift by any distance, and one with a low center never rises. The
-    state of a multi-label task is returned unchanged.
+    A row is withheld if that would take a label far from its center, or above its class's
+    `max_raised_codes`. With hard votes, only the second limits a rise, a low center never rises,
+    and a center with a negative run length withholds its row until its label is near 0. A row is
+    provisional if such a center rises far from below MIN_TRUSTED_SHARE_CODE. The state of a
+    multi-label task is returned unchanged.
     """
     if not settings.has_classes:
         return state
@@ -66,9 +105,15 @@ def project_state(
     changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
     max_shifts = [max(finding.vote_spread, MIN_SHIFT_LIMIT) for finding in findings]
     is_distant = np.abs(projected - codes) > max_shifts
-    is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
     is_distant &= ~is_hard | (codes >= MIN_HIGH_CODE) & (projected < codes)
+    is_distant |= projected > _get_max_raised_codes(codes, findings)
+    is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
+    is_distant |= is_hard & (get_run_lengths(state) < 0) & (projected > MAX_CHANGE_CODE)
     is_incomplete = probabilities.take(projected).sum(axis=1) < MIN_ROW_SUM * PROBABILITY_ONE
+    is_uncertain = (
+        is_hard & (codes < MIN_TRUSTED_SHARE_CODE) & (projected - codes > MIN_SHIFT_LIMIT)
+    )
+    tiers[is_uncertain.any(axis=1) & (tiers[:, 0] == Tier.TRUSTED)] = Tier.PROVISIONAL
     tiers[is_distant.any(axis=1) | is_incomplete] = Tier.WITHHELD
     return replace_labels(state, np.where(tiers > Tier.WITHHELD, projected, codes), tiers)
 
@@ -100,6 +145,15 @@ def project_codes(codes: Integers, max_codes: Integers | int = MAX_CODE) -> Inte
     # A row that is estimated from published labels must publish them again.
     shifts *= np.abs(compute_excesses(0 * shifts)) > tolerance
     return shift_codes(shifts).T
+
+
+def _get_max_raised_codes(codes: Integers, findings: Sequence[FindingParameters]) -> Integers:
+    """Return the highest label of each center in `codes` [image, class]."""
+    tables = np.full((len(findings), MAX_CODE + 1), MAX_CODE, np.int32)
+    for table, finding in zip(tables, findings, strict=True):
+        if finding.max_raised_codes:
+            table[:] = np.frombuffer(finding.max_raised_codes, np.uint8)
+    return np.take_along_axis(tables.T, codes, axis=0)
 
 
 @cache

@@ -20,6 +20,8 @@ SHARE_BITS = 8
 SHARE_ONE = 1 << SHARE_BITS
 MIN_SHARE = SHARE_ONE // 4
 """The guards need about this share of the votes on each side of a center."""
+MIN_TRUSTED_SHARE_CODE = 158
+"""The probability 0.3. Faulty votes and a tenth of the honest ones can hold a lower center."""
 
 
 def detect_hard_votes(codes: Codes, fault_budget: int) -> bool:
@@ -47,18 +49,27 @@ def compute_vote_quantiles(codes: Codes, fault_budget: int) -> Integers:
 
 
 def shift_windows(
-    radii: Radii, codes: Integers, vote_counts: Integers, safe_counts: Integers, is_hard: Mask
+    radii: Radii,
+    codes: Integers,
+    vote_counts: Integers,
+    safe_counts: Integers,
+    is_hard: Mask,
+    run_lengths: Integers | None,
 ) -> tuple[Radii, Integers]:
     """Return the windows around the centers `codes`, and the lower radii's rounding errors.
 
     The errors are in 1 / SHARE_ONE codes. Each side's share is at least half of `safe_counts`
     votes, so faulty votes have the same deficit against the noise as in a median of that many.
+    A cell with a negative run length has at least half of its window below the center. Otherwise
+    faulty votes at the upper bound would nearly cancel three times as many low votes.
     """
     widths = radii.lower + radii.upper
     min_shares = -(-SHARE_ONE * safe_counts // (2 * np.maximum(vote_counts, 1)))
     min_shares = min_shares.clip(MIN_SHARE, SHARE_ONE // 2)
     shares = (get_decoding_table().take(codes) * SHARE_ONE).astype(np.int32)
     shares = shares.clip(min_shares, SHARE_ONE - min_shares)
+    if run_lengths is not None:
+        shares = np.where(run_lengths < 0, np.maximum(shares, SHARE_ONE // 2), shares)
     exact_radii = np.where(is_hard, shares * widths, radii.lower << SHARE_BITS)
     lower_radii = exact_radii + SHARE_ONE // 2 >> SHARE_BITS
     return Radii(lower_radii, widths - lower_radii), (lower_radii << SHARE_BITS) - exact_radii

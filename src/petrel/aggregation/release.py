@@ -69,7 +69,7 @@ def combine_shard(
     parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
     centers, run_lengths = get_centers(parent).clip(min=0), get_run_lengths(parent)
     radii, is_widened = widen_windows(Radii.from_windows([f.window for f in findings]), run_lengths)
-    residuals = tile.sum_residuals(centers, radii, statistics.voters)
+    residuals = tile.sum_residuals(centers, radii, statistics.voters, run_lengths)
     tiers = tile.get_tiers(residuals.vote_counts)
     is_updated, is_first_release = select_released_cells(parent, tiers)
     has_quorum = tiers == Tier.TRUSTED.value

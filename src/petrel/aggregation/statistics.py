@@ -92,6 +92,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     """In codes, and only for a class. See `distributions.measure_vote_spread`."""
     has_hard_votes: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     """Only for a class; see `hard_votes`. UNSET is not stored, so it changes no noise key."""
+    max_raised_codes: bytes | msgspec.UnsetType = msgspec.UNSET
+    """Only for a class. See `distributions.measure_max_raised_codes`."""
 
 
 class FindingVoters(NamedTuple):

@@ -80,10 +80,15 @@ class Tile:
         return guards.build_parameters(self.inputs, self.quorums[:, 0], flat_counts)
 
     def sum_residuals(
-        self, centers: Integers, radii: Radii, voters: Sequence[FindingVoters]
+        self,
+        centers: Integers,
+        radii: Radii,
+        voters: Sequence[FindingVoters],
+        run_lengths: Integers | None = None,
     ) -> ClippedResiduals:
+        """`run_lengths` is None except in an update."""
         codes, widths = round_centers(centers), radii.lower + radii.upper
-        radii, errors = self._shift_windows(codes, radii)
+        radii, errors = self._shift_windows(codes, radii, run_lengths)
         bounds = windows.get_bounds(codes, *radii)
         offsets = bounds[0] - codes
 
@@ -127,7 +132,9 @@ class Tile:
         tiers += vote_counts >= self.quorums
         return tiers
 
-    def _shift_windows(self, codes: Integers, radii: Radii) -> tuple[Radii, Integers | None]:
+    def _shift_windows(
+        self, codes: Integers, radii: Radii, run_lengths: Integers | None
+    ) -> tuple[Radii, Integers | None]:
         """Apply `hard_votes.shift_windows`, if a finding has hard votes."""
         is_hard = np.array([bool(finding.has_hard_votes) for finding in self.statistics.findings])
         if not is_hard.any():
@@ -135,7 +142,9 @@ class Tile:
         voters, bounds = self.statistics.unweighted_voters, windows.get_bounds(codes, 0, 0)
         vote_counts = ClippedSums(*self._sum_votes(self.tables, voters, *bounds)).vote_counts
         safe_counts = self.inputs.safe_vote_counts[:, None]
-        return hard_votes.shift_windows(radii, codes, vote_counts, safe_counts, is_hard[:, None])
+        return hard_votes.shift_windows(
+            radii, codes, vote_counts, safe_counts, is_hard[:, None], run_lengths
+        )
 
     def _count_surpluses(self, index: int, centers: Integers, is_retest: bool) -> Integers:
         """Return the support of `centers` [image] of finding `index`, minus the fault budget.
