@@ -95,3 +95,11 @@ version equals the reference in 472,365 cells. The run cost 106 core-hours.
    retransmissions.
 
 I sampled the tunnel's outer interface, which counts only the sent bytes.
+
+## The second run: the question
+
+1. What do the changes gain against 9c76ab69 on the same machines, in three rounds each with a slow server?
+2. Do the later changes to the downloads, the scan and the standbys' copies work at full size?
+3. What do a node that dies in a scan, and a region lost at the close or at the peak, cost now?
+
+The servers are as above. The sites' machines get a third core, because the downloads now arrive in smaller reads.
