@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Events instead of polling, and a faster failover](control-plane.md)
 - [Regions: nearest nodes, standbys and a lost region](regions.md)
 - [A node with a slow link counts as failed](slow-nodes.md)
+- [A node that is short of CPU time](slow-cpus.md)
 - [False verdicts in a simultaneous burst](simultaneous-burst.md)
 
 ## Uploads and storage
@@ -42,12 +43,17 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The upload path](upload-path.md). **Partly superseded** by [fragment-logs.md](fragment-logs.md)
 - [Fragment logs with group commit](fragment-logs.md)
 - [The CPU time and stored bytes of an upload](upload-cpu.md)
+- [Continuing an upload after a failover](upload-failover.md)
+- [Admitting a burst by its bytes](upload-admission.md)
 - [Transport](transport.md)
 - [Redundancy](redundancy.md)
 - [Worker processes for a node's bytes](byte-workers.md)
 - [Using more than one core for uploads](all-cores.md). **Superseded** by [byte-workers.md](byte-workers.md)
 - [Shortening the burst](burst.md). **Partly superseded** by [cluster-group-commit.md](cluster-group-commit.md)
 - [Rebuilding a dead owner's shards before the close](early-rebuild.md). **Partly superseded** by [regions.md](regions.md) and [national-publication.md](national-publication.md)
+- [The statistics after the close](statistics-after-the-close.md)
+- [The tail of the shards](shard-tail.md)
+- [The scan before version 1](first-scan-on-all-cores.md)
 - [Bounding what a client of the public port can cost](public-port.md)
 - [Receipts at rest, and idempotency keys for ever](receipts.md). **Partly superseded** by [twenty-thousand-sites.md](twenty-thousand-sites.md)
 - [4-bit votes](vote-encoding.md). **Partly superseded** by [vote-version-1.md](vote-version-1.md)
@@ -73,12 +79,14 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Where teacher wait goes](teacher-wait.md)
 - [Coding patches by finding](patch-coding.md)
 - [From a shard's slice to the site](teacher-distribution.md)
+- [Sharing the links between downloads](download-scheduling.md)
 - [Keeping old versions as patches](old-versions.md)
 - [Changing the proxy set](proxy-set-changes.md). **Partly superseded** by [named-array-order.md](named-array-order.md)
 
 ## The combining rule
 
 - [Version 7 of the combining rule](combining-version-7.md)
+- [Hard class labels](hard-class-labels.md)
 - [Version 6 of the combining rule](combining-version-6.md). **Partly superseded** by [combining-version-7.md](combining-version-7.md)
 - [Version 5 of the combining rule](combining-version-5.md). **Partly superseded** by [combining-version-6.md](combining-version-6.md)
 - [Version 4 of the combining rule](combining-version-4.md). **Partly superseded** by [combining-version-5.md](combining-version-5.md)
@@ -166,6 +174,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Intermittent tests](intermittent-tests.md)
 - [Chance failures in the fault tests](chance-failures-in-fault-tests.md)
 - [Chance failures outside the fault tests](chance-failures-in-tests.md)
+- [Injected delays, as a search for intermittent tests](delay-injection.md)
 - [An independent check of the forks and restores of 0.5.0](independent-check-0.5-recovery.md)
 - [An independent check of version 6 of the rule](independent-check-0.5-rule.md)
 - [An independent check of the SDK of 0.5.0](independent-check-0.5-sdk.md)
