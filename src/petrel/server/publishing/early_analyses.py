@@ -20,6 +20,7 @@ from petrel.server.publishing.round_jobs import RoundJobs
 from petrel.server.publishing.workspace import Workspaces
 
 LEAD_TIME = timedelta(seconds=30)
+MAX_BACKOFF_EXPONENT = 16
 QUIET_SECONDS = 1.0
 """While uploads are closer together than this, the next would discard the results."""
 MIN_UPLOAD_COUNT, MIN_UPLOAD_SHARE = 1000, 0.9
@@ -68,7 +69,8 @@ class EarlyAnalyzer:
             and upload_count >= MIN_UPLOAD_SHARE * len(get_expected_sites(snapshot, round_.number))
             and not has_live_attempts(snapshot, round_.number)
         ):
-            periods.append(QUIET_SECONDS * (2 ** self._run_counts[round_.number] - 1))
+            exponent = min(self._run_counts[round_.number], MAX_BACKOFF_EXPONENT)
+            periods.append(QUIET_SECONDS * (2**exponent - 1))
         is_deadline_near = round_.deadline - LEAD_TIME < self._get_time() < round_.deadline
         if is_deadline_near and has_screened_uploads(snapshot, round_, 1):
             periods.append(QUIET_SECONDS)

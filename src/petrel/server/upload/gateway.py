@@ -51,7 +51,7 @@ from petrel.server.upload.messages import AttemptPlan, BodyDescription, StorageP
 from petrel.server.upload.prefix_recovery import read_slices
 from petrel.server.upload.saving import UploadSaver
 from petrel.server.upload.session import create_missing_upload_error
-from petrel.server.upload.weights import SavedWeights, get_upload_weight
+from petrel.server.upload.weights import BACKLOG_SECONDS, SavedWeights, get_upload_weight
 from petrel.server.upload.writer import AttemptWriter
 from petrel.storage.encryption import Keyring
 
@@ -142,8 +142,10 @@ class Gateway:
             for attempt in unsent
         )
         count = min(len(unsent), new_count + self.count_waiting_uploads())
-        peak_count = min(len(unsent), new_count + self._activity.peak_waiting_count.get_value(now))
-        mean_weight = sum(get_upload_weight(a.body) for a in unsent) / max(1, len(unsent))
+        # After a late poll, the peak includes slow senders, which must not hold it for ever.
+        recent = [a for a in unsent if a.started_at > now - 2 * BACKLOG_SECONDS]
+        peak_count = min(len(recent), new_count + self._activity.peak_waiting_count.get_value(now))
+        mean_weight = sum(get_upload_weight(a.body) for a in recent) / max(1, len(recent))
         return max(
             count + len(attempts) - len(unsent),
             peak_count * mean_weight - self._saved_weights.get_recent_weight(now),
