@@ -21,6 +21,7 @@ from tests.admin.operator_support import (
     publish_round,
     wait_until,
 )
+from tests.expected_failures import expect_failure
 from tests.server.byte_workers import list_byte_workers, set_core_count
 
 SIZE = 8 * 2**20
@@ -69,6 +70,19 @@ def test_window_covers_the_path_of_a_distant_client(
     clock.now += 1
     window.update_limit()
     assert read_limit(connection) == pytest.approx(expected_limit, abs=2)
+
+
+@expect_failure("the count of open downloads decides, even if they leave the link idle")
+async def test_download_without_a_queue_has_no_limit(connection, monkeypatch):
+    info = TcpInfo(round_trip_seconds=0.08, min_round_trip_seconds=0.08)
+    monkeypatch.setattr(send_window, "read_tcp_info", lambda _: info)
+    registry, stalled_window = Downloads(AsyncMock()), Mock(count_acknowledged_bytes=lambda: 0)
+    with ExitStack() as others:
+        for _ in range(MIN_DOWNLOAD_COUNT):
+            others.enter_context(registry.register_download(stalled_window, SIZE, None))
+        with registry.register_download(SendWindow(connection), SIZE, None) as set_window:
+            set_window()
+            assert read_limit(connection) is None
 
 
 def test_kernel_that_cannot_remove_a_limit_gets_none(connection, monkeypatch):

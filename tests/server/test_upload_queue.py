@@ -178,6 +178,18 @@ async def test_waiting_resumable_uploads_count_by_their_size(
     assert node.count_admitted_uploads() == expected_count
 
 
+@pytest.mark.parametrize(("age_seconds", "expected_count"), [(10, 12 * 16), (60, 0)])
+def test_late_worker_does_not_make_slow_senders_count_for_ever(
+    monkeypatch, age_seconds, expected_count
+):
+    monkeypatch.setattr(gateway, "time", SimpleNamespace(monotonic=lambda: 0))
+    node, body = gateway.Gateway(*[None] * 8), BodyDescription("", 17 * 2**20, None, None, True)
+    for name in "abcdefghijkl":
+        node._attempts[name] = gateway.LocalAttempt(None, body, None, None, name, -age_seconds)
+    node._activity.peak_waiting_count.add_value(math.inf, 0)  # As after a late poll.
+    assert node.count_admitted_uploads() == expected_count
+
+
 def test_sdk_leaves_a_full_node_for_an_idle_one(tmp_path):
     (marker_path := tmp_path / "full").touch()
     cluster = LocalCluster(tmp_path / "cluster", 3, 300, 2)
