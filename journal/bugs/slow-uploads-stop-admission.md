@@ -13,3 +13,5 @@ receipts, but there were none.
 slow senders can still delay a late node's admission by that time.
 
 **Test.** `test_late_worker_does_not_make_slow_senders_count_for_ever`.
+
+The tester's script then admitted the honest upload after 21 s.
