@@ -103,3 +103,4 @@ I sampled the tunnel's outer interface, which counts only the sent bytes.
 3. What do a node that dies in a scan, and a region lost at the close or at the peak, cost now?
 
 The servers are as above. The sites' machines get a third core, because the downloads now arrive in smaller reads.
+4. Added after round 4, in which a displaced verdict made the tail: do four verdicts that are never displaced remove it?
