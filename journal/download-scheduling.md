@@ -54,7 +54,7 @@ The other cases have 150 sites on five nodes, with a quarter or more of the CPU 
 | A queue of 60 ms instead of 500 | 14.1; 8.6 | 10.5; 6.2 |
 | Sites' links in routers, packets of 1,500 bytes, CUBIC, every second site 70 ms away | 14.3; 11.7 | 11.0; 7.5 |
 
-The testbed error may also have affected the first two rows' earlier patches. No national run has measured these changes yet.
+The testbed error may also have affected the first two rows' earlier patches. In [a national run](time-of-a-national-round.md), the changes together took the time from the publication to the 99th percentile from 10.5 s to 6.5 to 7.8 s.
 
 **Costs.** The sites' reads are smaller, so their CPU time for a patch rose from about 3.0 to 3.9 core-s for 150 sites, and the workers' from 2.4 to 2.9. The median site ends
 0.5 to 0.8 s later, because fast sites no longer run ahead. Behind a deep queue, the nodes sent 1.03 times the bytes instead of 1.01. We suspect spurious

@@ -48,3 +48,17 @@ alternation. Each cell has the median and the range.
 | Server CPU of round 2 | 26.7 core-s (25.9 to 27.6) | 30.7 core-s (30.3 to 31.1) |
 | Server CPU of round 3 | 37.2 core-s (36.9 to 37.6) | 37.8 core-s (37.1 to 38.4) |
 | Peak memory of a node in round 1 | 1,121 MiB (1,092 to 1,176) | 1,305 MiB (1,301 to 1,317) |
+
+## Against release 0.4.0
+
+These compare 0.4.0 with 0.5.0 on one 32-core AMD EPYC
+machine. Each ran `benchmarks/round.py local --nodes 9 --sites 600 --sdk --distilling --rounds 3 --processes 14
+--node-cores 0-17 --load-cores 18-31` three times, in alternation. Each cell has the range.
+
+| Figure | 0.4.0 | 0.5.0 | Gain of the medians | Goal |
+|---|---|---|---|---|
+| Teacher wait of version 1 | 13.9 to 17.3 s | 10.2 to 12.1 s | **1.6 x** | 2 x |
+| Teacher wait of versions 2 and 3 | 1.9 to 2.8 s | 1.9 to 2.8 s | **None** | 2 x |
+| Burst | 13 to 25 s | 15 to 22 s | **None beyond the ranges** | 2 x |
+| Server CPU of round 3 | 285 to 395 core-s | 207 to 270 core-s | **1.6 x** | 2.5 x |
+| Peak memory of a node, with its vote cache | 614 to 746 MiB | 757 to 938 MiB | | |

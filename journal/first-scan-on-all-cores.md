@@ -42,3 +42,7 @@ Three later runs, in which the host took 30% to 50% of the cores, were too noisy
 
 The selection needs every shard, so it ends with the node that lacks the most rows. That was 16 of the 26 s, and is the
 tail of the shards, which the scan merely meets first.
+
+## At full size
+
+In [the second national run](time-of-a-national-round.md), the scan before version 1 took 8.6 s against 19 s for 9c76ab69 on the same machines (one round each). The caching during the burst is part of that gain.

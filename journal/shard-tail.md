@@ -75,3 +75,7 @@ Mapping a part that is already contiguous and in the order of the sites took 47 
 An absent owner's shards are now decoded during the burst, once it has been absent for 3 s. A shorter absence is usually a busy node. After a loss at the close, decoding starts during the statistics. In single local runs, the shards took 3.6 s against 4.2 s after a loss at the close, and 2.5 s against 3.3 s after one at the peak. The bytes after the close did not fall, because that burst ended within the 3 s.
 
 If no standby has copied anything, a region's shards span 13 to 17 stripes, and each needs 12 remote fragments. That is 3.2 to 4.2 GB per survivor, or 14 to 18 s, before 9 s of downloads and the detection. Today's standbys read these stripes 22 to 31 times. One standby per stripe would approach that limit, but gives a survivor up to nine of the region's shards instead of five, also when they are cached. It is not built. Only copies that precede the loss meet the goal, and in a burst they cost a third more traffic.
+
+## At full size
+
+In [the second national run](time-of-a-national-round.md), which had all of these changes, the median server ended its shards 3 s after the close. The last one needed 6 s in the best round, and 17 s where a withdrawn verdict had returned its shards.

@@ -73,3 +73,7 @@ Its verdict now moves data too, so it counts only after 5 s, and holds for 30 s.
 - A third slow node among 27, or a second among fewer than 24.
 - Competitors that would yield to the node count as taking its cores. It then gives up its work needlessly.
 - An upload that a slow node has already admitted stays there.
+
+## At full size
+
+[The second national run](time-of-a-national-round.md) showed that the displacement of a verdict is a mistake during a round: the displaced node gets shards whose votes it does not hold, which cost 11 s of teacher wait in two of three rounds.

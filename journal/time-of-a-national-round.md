@@ -104,3 +104,103 @@ I sampled the tunnel's outer interface, which counts only the sent bytes.
 
 The servers are as above. The sites' machines get a third core, because the downloads now arrive in smaller reads.
 4. Added after round 4, in which a displaced verdict made the tail: do four verdicts that are never displaced remove it?
+
+## The second run: results
+
+One cluster ran 9c76ab69 with its own SDK for four rounds, and then db6c1ba1 for seven, so the two did not alternate.
+Links carried 92 to 358 MB/s among all servers (mean 210), and about 280 MB/s to the sites. Disks carried 171 to 368 MB/s.
+**Other tenants took 15 to 22% of the servers' CPU time in every burst,** and half or more of several servers'. From
+round 3 on, node 1 had a third of its CPU as well. Each round closed 2 to 5 s after its last receipt, had all 6,000
+receipts, and equals the reference in over 472,000 cells.
+
+| Round | Condition | Burst, 9c76ab69 | Burst, new | Publication, 9c76ab69 | Publication, new | Teacher wait, 9c76ab69 | Teacher wait, new |
+|---|---|---|---|---|---|---|---|
+| 1 | Version 1 | 141 | 103 | 31 | 16 | 60 | 39 |
+| 2 | A patch of 2.9 MB | 117 | 107 | 13 | 8.5 | 17 | 12 |
+| 3 | The slow server; 6.6 MB | 132 | 102 | 188 | 17 | 198 | 24 |
+| 4 | The same; 6.9 MB | 158 | 98 | 9.8 | **18** | 20 | **25** |
+| 5 | The same; 7.5 MB | Not run | 99 | | 6.3 | | 14 |
+| 6 | Also, node 5 died in round 5's scan, and is excluded in this burst | | 124 | | 9.4 | | 17 |
+| 7 | The rest of their region is killed at the close | | 135 | | 32 | | 40 |
+
+Round 3 of 9c76ab69 waited 149 s for the previous scan, which failed four times on the slow server. I dropped its fifth round,
+and the region's loss at the peak, for lack of time.
+
+| Figure | 9c76ab69 | New | Limit on these machines | Goal |
+|---|---|---|---|---|
+| Teacher wait beside the slow server, s | 20 and 198 | 14, 24 and 25 | 9: as above, but the servers' links need 6 to 7 s for 7,080 patches | **12, missed** |
+| The same with a region lost at the close, s | | 40 | | **25, missed** |
+| Teacher wait of version 1, s | 60 | 39 | 29, of which the links need 21 | 40, met in its one round |
+| Burst without a killed node, s | 117 to 158 | 98 to 107 | 47 | **70, missed** |
+| Bytes sent until the last site's download, over one file per site | 1.19 to 1.26 | 1.05 to 1.13 | The busy sites' repeats alone add up to 0.18 | **1.05, met in one round** |
+| Statistics, with their distribution and commit, s | 2.9 to 4.7 | 0.6 to 1.4; 3.8 without the region | | |
+| Scan before version 1, s | 19 | 8.6 | 6.5 | |
+| Publication to the 99th percentile, for a steady patch, s | 10.5 twice | 6.5 to 7.8 | 6.5 to 7.5 | |
+| Server CPU per upload without a killed node, ms | 1,280 to 1,510 | 1,060 to 1,140 | | |
+| `peer unreachable` in rounds 1 to 4 | 508 | 47 | | 0 |
+| Largest peak memory of a node after three rounds, MiB | 3,173 | 2,071 | | |
+
+All changes ran together. The stages separate their gains only in part; each change's entry has its local measurements.
+
+### Round 4 of 9c76ab69
+
+Seconds count from the burst's start, or from the close. The shares are of all servers' cores, until the 90% mark.
+
+| Phase | Half | 90% | 99% | Last | Computing | Network | Disk wait | Other tenants | Idle | MB/s in, out | Last server |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Uploads, by site | 60.1 | 79.3 | 151.6 | 158.4 | 34% | 10% | 3% | 22% | 31% | 145, 110 | 1: 67% other tenants, 5% idle |
+| Statistics, by server | 2.4 | 3.2 | 3.4 | 3.5 | 16% | 3% | 0% | 11% | 71% | 10, 9 | 0: 21% other tenants, 46% idle |
+| Shards, by server | 5.3 | 6.2 | 9.1 | 9.2 | 46% | 3% | 0% | 10% | 41% | 12, 12 | 1: 67% other tenants, 5% idle |
+| Publication | 9.8 | 9.8 | 9.8 | 9.8 | 9% | 2% | 0% | 8% | 81% | 3, 3 | |
+| Downloads, by site | 14.2 | 17.0 | 20.3 | 22.6 | 15% | 10% | 0% | 17% | 58% | 2, 247 | |
+
+### Round 4 of the new code, its worst beside the slow server
+
+| Phase | Half | 90% | 99% | Last | Computing | Network | Disk wait | Other tenants | Idle | MB/s in, out | Last server |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Uploads, by site | 59.4 | 74.7 | 84.9 | 98.2 | 35% | 11% | 2% | 17% | 35% | 179, 140 | 22: 32% other tenants, 27% idle |
+| Statistics, by server | 1.4 | 1.7 | 1.7 | 1.7 | 26% | 6% | 0% | 9% | 59% | 53, 50 | 8: 4% other tenants, 49% idle |
+| Shards, by server | 3.3 | 4.5 | 14.7 | 17.3 | 47% | 5% | 0% | 10% | 38% | 37, 37 | 2: 10% other tenants, 38% idle |
+| Publication | 17.9 | 17.9 | 17.9 | 17.9 | 10% | 4% | 0% | 10% | 76% | 25, 26 | |
+| Downloads, by site | 21.4 | 23.7 | 24.6 | 25.7 | 18% | 10% | 0% | 13% | 60% | 4, 278 | |
+
+### Round 5 of the new code, its best
+
+| Phase | Half | 90% | 99% | Last | Computing | Network | Disk wait | Other tenants | Idle | MB/s in, out | Last server |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Uploads, by site | 59.9 | 75.4 | 87.7 | 99.2 | 35% | 11% | 2% | 15% | 37% | 167, 128 | 2: 16% other tenants, 23% idle |
+| Statistics, by server | 1.6 | 2.2 | 2.4 | 2.4 | 35% | 5% | 0% | 14% | 46% | 42, 41 | 7: 10% other tenants, 44% idle |
+| Shards, by server | 3.2 | 3.9 | 6.0 | 6.1 | 47% | 5% | 0% | 13% | 35% | 29, 30 | 11: 53% other tenants, 8% idle |
+| Publication | 6.3 | 6.3 | 6.3 | 6.3 | 15% | 3% | 0% | 13% | 69% | 13, 13 | |
+| Downloads, by site | 10.3 | 12.7 | 13.7 | 15.9 | 18% | 10% | 0% | 17% | 56% | 4, 278 | |
+
+### What stands in the way
+
+1. **A verdict that is withdrawn during a round makes a new tail.** Only two of 27 nodes can have the verdict, and a slower
+   node displaces one. The displaced node gets its shards back, although it was no holder of the uploads so far. It then
+   fetches them through its one link: 92,000 rows in round 3 and 50,000 in round 4, which took 16 s each time, while the
+   median server needed 3 s. That is a regression, and it is why round 4 lost to 9c76ab69. In round 5, in which no node
+   was displaced, the publication took 6.3 s. The limit of two also kept the slowed server fit for the first 65 s of round 3's burst.
+   The replay that chose the rule counted changes of the verdict, but not their cost in bytes.
+2. **The lost region met the same bug.** In round 7, 90% of the servers had ended their shards after 14 s. The last had
+   been displaced 28 s before the close, and needed 26 s for 60,000 rows.
+3. **The burst runs at the pace of the slow holders.** Until 90% of the receipts, servers received 158 to 179 MB/s, and were
+   35% idle. Half of the receipts take as long as before; the gain is in the last tenth. We infer the cause, because every
+   stripe spans the holders, and the slowest link carried 92 MB/s. In round 7, single uploads again took 35 s more than the 99th percentile.
+4. **The downloads are at the links' rate,** so only a smaller patch shortens them. A healthy server still needs 2 s for its shards.
+5. **The exclusion in round 6 interrupted the receipts for 10.8 s,** against an aim of 10 s and 5.1 s in the first run.
+
+## The round of 600 sites
+
+9c76ab69 and b6d51e96 alternated three times on an otherwise idle machine of 32 cores, with `benchmarks/round.py local --nodes 9 --sites 600 --sdk
+--distilling --rounds 3 --pause-seconds 12 --processes 14 --node-cores 0-17 --load-cores 18-31`. Every teacher was checked. Later commits were not timed at this size.
+
+| Figure | 9c76ab69 | b6d51e96 |
+|---|---|---|
+| Teacher wait of version 1, s | 10.8 to 11.9 | 10.4 to 12.3 |
+| Teacher wait of versions 2 and 3, s | 2.1 to 2.4 | 1.7 to 2.3 |
+| Burst, s | 13 to 22 | 9 to 21 |
+| Server CPU of round 3, core-s | 202 to 215 | **226 to 241** |
+| Largest peak memory of a node, MiB | 696 to 851 | 742 to 821, and **1,079** once |
+
+The times are no worse. The third round's CPU time is about 15% higher, and I did not find out which change causes that.

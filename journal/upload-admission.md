@@ -46,3 +46,7 @@ In the second and third pairs, the versions differ only in the uploads' weight. 
 - **The slowest remaining holders.** An attempt can drop one holder, and every omitted one enlarges the stripes. The national rounds had up to five slow machines at a time.
 - **The sample** goes to every holder, and is about a fifth of the bytes between nodes.
 - **The CPU time per byte is flat.** On 15 local nodes, the largest parts of a worker's samples were the event loop with its socket calls (21%), writing the logs (17%), and sending frames (10%). No step of the encoding had over 3%, so nothing was changed there.
+
+## At full size
+
+[The second national run](time-of-a-national-round.md) had these changes. Its bursts took 98 to 107 s against 117 to 158 s for 9c76ab69 on the same machines, so the goal of 70 s is missed.

@@ -44,3 +44,7 @@ These count from the end of the injection, which stops a node's main process sec
 ## Test
 
 `tests/server/test_congested_peers.py`.
+
+## At full size
+
+In [the second national run](../time-of-a-national-round.md), four rounds logged 47 such verdicts, against 508 for 9c76ab69 on the same machines. So the bug is smaller, but not gone.
