@@ -190,6 +190,29 @@ Seconds count from the burst's start, or from the close. The shares are of all s
 4. **The downloads are at the links' rate,** so only a smaller patch shortens them. A healthy server still needs 2 s for its shards.
 5. **The exclusion in round 6 interrupted the receipts for 10.8 s,** against an aim of 10 s and 5.1 s in the first run.
 
+### Four verdicts that are never displaced
+
+The same machines then ran three rounds of a new cluster with this prototype, and with node 1 slowed from the start. Every teacher
+was checked. **It is not merged:** it came after the last full test run could start, and it only disables the displacement, which should be deleted.
+
+| File in `server/` | Change |
+|---|---|
+| `slow_cpu.py` | `NODES_PER_SLOW_NODE` is 6 instead of 12. A node that has the verdict ranks before every newcomer, and keeps it |
+| `upload/holders.py` | `MAX_SIZE_FACTOR` is 1.25 instead of 1.15, so that four of 27 nodes can be omitted as holders |
+
+| Round | Receipts: 90%, 99%, last | Shards: half, 90%, last | Publication | Teacher wait | The merged code's wait |
+|---|---|---|---|---|---|
+| 1, version 1 | 66, 83, 101 | 17, 18, 19 | 19 | 42 | 39, without the slowed server |
+| 2, a patch of 2.9 MB | 67, 79, 100 | 4.0, 4.5, 6.7 | 6.8 | 10.0 | 12, likewise |
+| 3, a patch of 6.6 MB | 74, 89, 95 | 2.4, 3.4, 5.5 | 5.6 | **12.5** | 14, 24 and 25 |
+
+All four verdicts were in use in every round, and none was withdrawn during one. No round had the tail of 16 s, and the
+servers wrote 280 GB instead of 253 to 273. That is one steady round, at a time when other tenants took 5% of the CPU
+time during the shards instead of 10 to 13%, so it supports the cause above without proving the gain. Two nodes that take the last
+verdict at once would both keep it, so a real fix needs a rule for that.
+
+The second run cost 391 core-hours in all.
+
 ## The round of 600 sites
 
 9c76ab69 and b6d51e96 alternated three times on an otherwise idle machine of 32 cores, with `benchmarks/round.py local --nodes 9 --sites 600 --sdk
