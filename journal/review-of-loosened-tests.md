@@ -58,3 +58,17 @@ c122b6c changed `admin/test_authorization.py`, `admin/test_cluster_key.py` and
 `admin/test_request_authorization.py`, because raising `min_contributors` now needs the key and a refused
 proof is used up. A model that did not write the change read them, and found them as strict: they use
 another setting that a token may change, and a fresh proof for each request.
+
+## Tests that changed after release 0.5.0
+
+A model that wrote none of these changes read each fault test that lost lines.
+
+| Test | Verdict |
+|---|---|
+| `faults/test_failed_disks.py` | Stricter. It has a fifth case, and the first four are unchanged |
+| `faults/test_two_nodes.py` | As strict. A shared function injects the same fault |
+| `faults/test_membership_replacement_model.py`, `test_voter_request_model.py` | Stricter where it matters. They require an unchanged quorum size, which the old range of voters did not ensure on an even number of nodes. On five nodes both invariants permit four or five voters |
+| `faults/test_voter_change_model.py` | It assumed that a member which elects itself with a partial log stops. A new seeded defect removes that check, and the search then loses a commit. `test_blank_founder.py` tests the check on real members |
+| `faults/checker/counting.py` | A label that returns after two rounds without a quorum may now be provisional, because the rule tests it again. It must still be published, so a skipped or doubled upload shows as before. The recomputed teacher checks its tier bit for bit |
+| `agent/test_modes.py` | It no longer compares the deadline, which enrolments do not affect, and which the cluster's start moves at any moment |
+| `upgrade/test_fork_upgrade.py` | It follows a deliberate change: after a fork, the released SDK's unnamed array is refused with the upgrade step. The test asserts that refusal |

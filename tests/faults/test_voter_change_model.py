@@ -371,6 +371,18 @@ class ModelWithoutListComparison(ChangeModel):
         return [node_list for node_list in self.node_lists if node_list.version in versions]
 
 
+class ModelWithoutSelfElectionCheck(ChangeModel):
+    """A receiver that has elected itself serves, like any other blank member."""
+
+    def __init__(self, states):
+        super().__init__(states)
+        list_checked_plans = self.list_plans
+        self.list_plans = lambda *arguments: [
+            (starters, [BLANK if log == RECEIVER else log for log in logs])
+            for starters, logs in list_checked_plans(*arguments)
+        ]
+
+
 def select_every_log(logs, histories, node_list):
     """The rule of release 0.2.0."""
     return logs
@@ -398,6 +410,7 @@ DEFECTIVE_MODELS = {
     "pending_node_ignored": lambda: ChangeModel(ADD, plan=plan_as_if_no_voter),
     "restart_with_old_voters": lambda: ChangeModel(GROW, may_restart=lambda *_: True),
     "branch_ranked": lambda: ChangeModel(CHANGES["grow_1_to_3"], select=select_every_log),
+    "receiver_serves": lambda: ModelWithoutSelfElectionCheck(CHANGES["grow_1_to_3"]),
     "branch_has_no_vote": lambda: ChangeModel(GROW, select=select_no_blank_log),
 }
 
