@@ -76,4 +76,4 @@ Its verdict now moves data too, so it counts only after 5 s, and holds for 30 s.
 
 ## At full size
 
-[The second national run](time-of-a-national-round.md) showed that the displacement of a verdict is a mistake during a round: the displaced node gets shards whose votes it does not hold, which cost 11 s of teacher wait in two of three rounds.
+[The second national run](time-of-a-national-round.md) showed that the displacement of a verdict is a mistake during a round: the displaced node gets shards whose votes it does not hold, which cost 11 s of teacher wait in two of three rounds. [Its fix](bugs/displaced-node-gets-shards-without-votes.md) deleted the displacement and the mean, allows one verdict per six nodes, and raised the limit on added bytes to 25%.

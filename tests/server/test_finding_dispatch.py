@@ -1,6 +1,7 @@
 """Findings go to fit nodes, and idle standbys relieve a slow owner."""
 
 import asyncio
+from collections import Counter
 from functools import partial
 from unittest.mock import Mock
 
@@ -8,6 +9,7 @@ import pytest
 
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
+from petrel.server.fragments.tiles import select_complete_holders
 from petrel.server.publishing import dispatch, job_scheduler
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.round_jobs import RoundJobs
@@ -26,8 +28,7 @@ def disable_takeovers(monkeypatch):
 def create_workspace(core_count, holders=NODES):
     """Half of the uploads are on `holders`, and the others on every node."""
     workspace = Mock(finding_placement=PLACEMENT, is_urgent=True, **{"closed.uploads": range(20)})
-    workspace._uploads.rows_by_layout = {Mock(holders=h): range(10) for h in (holders, NODES)}
-    workspace._sample_holders = RoundWorkspace._sample_holders.func(workspace)
+    workspace.complete_holders = select_complete_holders(Counter([tuple(holders), tuple(NODES)]))
     workspace.select_finding_nodes = partial(RoundWorkspace.select_finding_nodes, workspace)
     workspace.budget.core_count, workspace.plan.geometry.finding_count = core_count, len(FINDINGS)
     return workspace

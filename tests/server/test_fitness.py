@@ -70,6 +70,8 @@ def test_loss_of_the_quorum_suspends_no_node(tmp_path):
         (27, 27, [SLOW_CPU], "coded", 1),
         (27, 27, [SLOW_CPU] * 2, "coded", 2),
         (27, 26, [SLOW_CPU] * 2, "coded", 2),
+        (27, 27, [SLOW_CPU] * 4, "coded", 4),
+        (27, 26, [SLOW_CPU] * 4, "coded", 3),
         (27, 18, [SLOW_CPU], "coded", 0),
         (5, 5, [SLOW_CPU], "coded", 0),
         (5, 5, [SLOW_CPU], "replicated", 1),

@@ -29,6 +29,7 @@ class Node:
         monkeypatch.setattr(preparer.SlicePreparer, "_select_round", lambda _: self.round)
         self.round.membership, store = PLAN.placement.membership, Mock()
         store.snapshot.count_records.return_value = len(upload_names)
+        store.snapshot.derive_value.return_value = set(NODES)
         store.snapshot.get.return_value, self.round.number = None, 1
         store.snapshot.get_changes.side_effect = [{n: n for n in upload_names}, *[{}] * 9]
         peers = Mock(node_index=0, list_fit_nodes=NODES.copy, list_operational_nodes=NODES.copy)

@@ -89,7 +89,7 @@ def create_peer_statuses(count, cores=6.0, first_index=1, **fields):
 def list_verdicts(detector, times, usage, peers=None, is_round_active=True, voter_count=27):
     peers, verdicts = create_peer_statuses(26) if peers is None else peers, []
     for now in times:
-        own = CpuSupply(usage.available_cores, OWN_POOL_ID, 8, usage.available_cores)
+        own = CpuSupply(usage.available_cores, OWN_POOL_ID, 8)
         detector.update_state(own, usage, peers, voter_count, is_round_active, now)
         verdicts.append(detector.is_slow)
     return verdicts
@@ -150,49 +150,42 @@ def test_relieved_node_returns_after_the_round(published_at, cleared_at):
     assert verdicts == [now < cleared_at for now in range(2, 1000)]
 
 
-def test_short_episode_of_steal_time_displaces_no_slow_node(monkeypatch):
-    stolen_seconds = 0
-    monkeypatch.setattr(cpu_meter, "read_core_limit", lambda: math.inf)
-    monkeypatch.setattr(cpu_meter, "_read_cpu_seconds", lambda _: (0, idle_seconds, stolen_seconds))
-    meter, detector, verdicts = CpuMeter(8, list), SlowCpuDetector(0, 8), []
-    # Two nodes are slow, and have just had a good moment.
-    peers = [create_status(i, cpu=CpuSupply(6, i, 8, 3), has_slow_cpu=True) for i in (25, 26)]
-    peers += create_peer_statuses(24)
-    for now in range(120):
-        stolen_seconds += 7 * (now > 0)
-        idle_seconds = 8 * now - stolen_seconds
-        meter.record_sample(now)
-        detector.update_state(meter.get_supply(), meter.usage, peers, 27, True, now)
-        verdicts.append(detector.is_slow)
-    assert not any(verdicts[:30]) and all(verdicts[60:])
-
-
 def test_verdict_outlasts_a_loss_of_the_quorum():
     list_verdicts(detector := SlowCpuDetector(0, 8), [0, 1], LOADED)
     assert list_verdicts(detector, [2], HEALTHY, peers=[]) == [True]
     assert list_verdicts(detector, [3], HEALTHY) == [True]
 
 
-@pytest.mark.parametrize(("voter_count", "expected_indices"), [(9, {3}), (27, {2, 3})])
-def test_only_the_slowest_nodes_keep_the_verdict(voter_count, expected_indices):
-    cores = [2.5, 2.4, 2.3, 2.2] + [8] * (voter_count - 4)
-    detectors = [SlowCpuDetector(index, 8) for index in range(voter_count)]
-
-    def exchange_statuses(now):
+def exchange_statuses(detectors, cores, times):
+    """Return the nodes with the verdict at each time. Each node sees the previous statuses."""
+    verdicts = []
+    for now in times:
         statuses = [
-            create_status(i, cpu=CpuSupply(cores[i], i, 8, cores[i]), has_slow_cpu=detector.is_slow)
+            create_status(i, cpu=CpuSupply(cores[i], i, 8), has_slow_cpu=detector.is_slow)
             for i, detector in enumerate(detectors)
         ]
         for i, detector in enumerate(detectors):
             peers = statuses[:i] + statuses[i + 1 :]
-            list_verdicts(detector, [now], CpuUsage(cores[i], 2), peers, voter_count=voter_count)
-        return {i for i, detector in enumerate(detectors) if detector.is_slow}
+            list_verdicts(detector, [now], CpuUsage(cores[i], 2), peers, voter_count=len(cores))
+        verdicts.append({i for i, detector in enumerate(detectors) if detector.is_slow})
+    return verdicts
 
-    assert [exchange_statuses(now) for now in range(10)][2:] == [expected_indices] * 8
-    cores[0] = 2  # A slightly slower node displaces none, and a much slower one does.
-    assert [exchange_statuses(now) for now in range(10, 20)] == [expected_indices] * 10
-    cores[0] = 1
-    assert [exchange_statuses(now) for now in range(20, 23)][-1] == {
-        0,
-        *sorted(expected_indices)[1:],
-    }
+
+@pytest.mark.parametrize(("voter_count", "expected_indices"), [(9, {1}), (27, {1, 2, 3, 4})])
+def test_lowest_indices_keep_simultaneous_verdicts_and_no_slower_node_displaces_them(
+    voter_count, expected_indices
+):
+    cores = [8, 2.5, 2.4, 2.3, 2.2, 2.1][: len(expected_indices) + 2]
+    cores += [8] * (voter_count - len(cores))
+    detectors = [SlowCpuDetector(index, 8) for index in range(voter_count)]
+    assert exchange_statuses(detectors, cores, range(10))[2:] == [expected_indices] * 8
+    cores[0] = 0.1
+    assert exchange_statuses(detectors, cores, range(10, 100)) == [expected_indices] * 90
+
+
+def test_tie_for_the_last_verdict_spares_older_ones_of_higher_indices():
+    cores, detectors = [8] * 24 + [2] * 3, [SlowCpuDetector(index, 8) for index in range(27)]
+    exchange_statuses(detectors, cores, range(10))
+    cores[:4] = [2, 1, 1, 1]
+    verdicts = exchange_statuses(detectors, cores, range(10, 30))
+    assert verdicts[1:] == [{0, 1, 2, 3, 24, 25, 26}] + [{0, 24, 25, 26}] * 18

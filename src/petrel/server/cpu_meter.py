@@ -4,7 +4,6 @@ That figure falls if other processes, the hypervisor or a quota take CPU time, b
 node's own processes wait for each other (journal/slow-cpus.md).
 """
 
-import math
 import os
 import socket
 import zlib
@@ -20,7 +19,6 @@ from petrel.rpc.methods import CpuSupply
 from petrel.server.resources import read_core_limit
 
 WINDOW_SECONDS = 3.0
-MEAN_SECONDS = 30
 STEAL_PRIOR_FRACTION = 0.05
 """Of the elapsed core-seconds. At idle, most steal time is the latency of wakeups."""
 STAT_PATH = Path("/proc/stat")
@@ -67,23 +65,19 @@ class CpuMeter:
         with suppress(OSError):
             self._machine_id += BOOT_ID_PATH.read_text()
         self._pool_id = 0
-        self._mean_cores: float = core_count
         self._samples = deque[CpuSample]()
         self._own_seconds = 0.0
         self._processes: dict[int, tuple[psutil.Process, float]] = {}
         """By ID, each with its CPU time at the last sample."""
 
     def get_supply(self) -> CpuSupply:
-        return CpuSupply(
-            self.usage.available_cores, self._pool_id, self.core_count, self._mean_cores
-        )
+        return CpuSupply(self.usage.available_cores, self._pool_id, self.core_count)
 
     def record_sample(self, now: float) -> None:
         """Update `usage` to that of the last WINDOW_SECONDS. Raises OSError."""
         cpus, core_limit = sorted(os.sched_getaffinity(0)), read_core_limit()
         pool_id = zlib.crc32(repr((self._machine_id, cpus, core_limit)).encode())
         samples = self._samples
-        elapsed_seconds = now - samples[-1].measured_at if samples else math.inf
         if pool_id != self._pool_id:
             samples.clear()
         samples.append(CpuSample(now, self._measure_own_seconds(), *_read_cpu_seconds(cpus)))
@@ -91,8 +85,6 @@ class CpuMeter:
             samples.popleft()
         self._pool_id = pool_id
         self.usage = compute_usage(samples[0], samples[-1], min(self.core_count, core_limit))
-        weight = 1 - math.exp(-elapsed_seconds / MEAN_SECONDS)
-        self._mean_cores += weight * (self.usage.available_cores - self._mean_cores)
 
     def _measure_own_seconds(self) -> float:
         previous, self._processes = self._processes, {}

@@ -20,9 +20,9 @@ MIN_HOLD_SECONDS = 60
 DOWNLOAD_HOLD_SECONDS = 30
 """From the end of a round's publication."""
 MAX_HOLD_SECONDS = 900
-NODES_PER_SLOW_NODE = 12
-DISPLACEMENT_FACTOR = 1.5
-"""A node takes the verdict from another only if it is this much slower: each move costs data."""
+NODES_PER_SLOW_NODE = 6
+TIE_SECONDS = 5
+"""Verdicts that begin this close together may not have seen each other's statuses."""
 
 
 class SlowCpuDetector:
@@ -40,6 +40,9 @@ class SlowCpuDetector:
         self._short_since = math.inf
         self._confirmed_at = -math.inf
         self._held_until = -math.inf
+        self._started_at = -math.inf
+        self._earlier_nodes: set[int] = set()
+        """The peers that had the verdict when this node's began, at `_started_at`."""
 
     def update_state(
         self,
@@ -72,13 +75,16 @@ class SlowCpuDetector:
         elif self.is_slow and is_round_active:
             held_until = min(now + DOWNLOAD_HOLD_SECONDS, self._confirmed_at + MAX_HOLD_SECONDS)
             self._held_until = max(self._held_until, held_until)
+        slow_nodes = {status.node_index for status in peers if status.has_slow_cpu}
+        if not self.is_slow:
+            self._started_at, self._earlier_nodes = now, slow_nodes
         max_slow_count = max(1, voter_count // NODES_PER_SLOW_NODE)
         self.is_slow = (
             is_confirmed or (self.is_slow and now < self._held_until)
-        ) and self._count_slower_nodes(own.mean_cores, peers) < max_slow_count
+        ) and self._count_preceding_verdicts(slow_nodes, now) < max_slow_count
 
-    def _count_slower_nodes(self, cores: float, peers: Collection[NodeStatus]) -> int:
-        """Among those with the verdict. Steal time comes and goes, so the means are compared."""
-        factor = 1 if self.is_slow else DISPLACEMENT_FACTOR
-        own_key = factor * cores, self._node_index
-        return sum(s.has_slow_cpu and (s.cpu.mean_cores, s.node_index) < own_key for s in peers)
+    def _count_preceding_verdicts(self, slow_nodes: set[int], now: float) -> int:
+        """The lower index wins a tie. An older verdict never yields, as each move costs data."""
+        if now >= self._started_at + TIE_SECONDS:
+            return 0
+        return sum(node in self._earlier_nodes or node < self._node_index for node in slow_nodes)

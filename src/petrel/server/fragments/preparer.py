@@ -6,6 +6,7 @@ the peers after the close.
 
 import math
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from itertools import groupby, islice
@@ -23,7 +24,7 @@ from petrel.server.concurrency import gather_results
 from petrel.server.fragments.reconciler import LATE_WRITE_SECONDS
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.slice_jobs import SliceKey
-from petrel.server.fragments.tiles import TileReader
+from petrel.server.fragments.tiles import TileReader, select_complete_holders
 from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import RoundPlan, RoundPlanner, StoredUpload
 
@@ -94,6 +95,13 @@ def split_sequences(
     return [own, taken, [index for index in others if index not in taken]]
 
 
+def _list_complete_holders(snapshot: Snapshot, round_number: int) -> set[int] | None:
+    """Return None if the round has no upload."""
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_number)).values()
+    upload_counts = Counter(tuple(upload.holders) for upload in uploads)
+    return select_complete_holders(upload_counts) if upload_counts else None
+
+
 class _Conditions(NamedTuple):
     """A pass ends once they change."""
 
@@ -133,8 +141,11 @@ class SlicePreparer:
         """The uploads of that snapshot of which the cache may lack a slice."""
         self._missing_since: dict[str, float] = {}
         """By attempt ID, for the pending uploads of which the disk lacked an expected slice."""
+        self._fit_nodes: set[int] = set()
         self._fit_times: dict[int, float] = {}
-        """By node index: when this preparer last saw the node fit."""
+        """By node index: until when the node was in `_fit_nodes`."""
+        self._active_nodes: set[int] = set()
+        """Those whose shards no other node has taken over, as far as this process has seen."""
 
     def has_postponed_slices(self) -> bool:
         """Return whether the last pass left slices for conditions that no event announces."""
@@ -176,9 +187,9 @@ class SlicePreparer:
 
     def _get_conditions(self) -> _Conditions | None:
         """Return None if nothing is to be cached. Once the shards run, they read what they lack."""
-        snapshot, round_, now = self._store.snapshot, self._select_round(), time.monotonic()
+        snapshot, round_ = self._store.snapshot, self._select_round()
         live_nodes, is_busy = self._peers.list_fit_nodes(), self._load.is_busy
-        self._fit_times |= dict.fromkeys(live_nodes, now)
+        recent_nodes = self._update_active_nodes(round_, set(live_nodes))
         if (
             not snapshot.count_records(records.UPLOADS.select_round(round_.number))
             or snapshot.get(records.STATISTICS, round_.number) is not None
@@ -187,9 +198,32 @@ class SlicePreparer:
         ):
             return None
         if is_busy and not round_.awaits_publication:
-            times = self._fit_times.items()
-            live_nodes = sorted(i for i, fit_at in times if now < fit_at + BURST_TAKEOVER_SECONDS)
+            live_nodes = sorted(recent_nodes)
+        if is_busy or round_.awaits_publication:
+            active_nodes = sorted(self._active_nodes.intersection(live_nodes))
+            if len(active_nodes) >= round_.membership.copy_count:
+                live_nodes = active_nodes
+        if self._peers.node_index not in live_nodes:
+            return None
         return _Conditions(round_.number, round_.awaits_publication, live_nodes, not is_busy)
+
+    def _update_active_nodes(self, round_: Round, fit_nodes: set[int]) -> set[int]:
+        """Return the nodes that have been fit within BURST_TAKEOVER_SECONDS.
+
+        One that returns later, and has missed many uploads, leaves its shards to the standbys. It
+        would fetch those rows through one link, so it does that only outside a burst.
+        """
+        now, table = time.monotonic(), records.UPLOADS.select_round(round_.number)
+        self._fit_times |= dict.fromkeys(self._fit_nodes, now)
+        self._fit_nodes = fit_nodes
+        recent_nodes = {i for i, at in self._fit_times.items() if now < at + BURST_TAKEOVER_SECONDS}
+        self._active_nodes &= recent_nodes
+        if not fit_nodes <= self._active_nodes:
+            holders = self._store.snapshot.derive_value(
+                table, _list_complete_holders, round_.number
+            )
+            self._active_nodes |= fit_nodes & holders if holders is not None else fit_nodes
+        return recent_nodes | fit_nodes
 
     async def _cache_sequence(
         self, plan: RoundPlan, slice_indices: list[int], conditions: _Conditions

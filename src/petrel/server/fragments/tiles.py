@@ -2,10 +2,10 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
+from functools import cached_property, partial
 from itertools import count, groupby
 from math import ceil
 from typing import TypeVar
@@ -35,6 +35,16 @@ MAX_FETCH_COUNT = 20
 """Of concurrent batches in all byte workers. Each waits for the slowest of up to k nodes."""
 MAX_PART_BYTES = 2**27
 """A larger tile is split by finding, so that its jobs fill the cores evenly."""
+MAX_MISSING_ROW_FRACTION = 0.05
+
+
+def select_complete_holders(upload_counts: Mapping[tuple[int, ...], int]) -> set[int]:
+    """Return the holders of nearly all uploads. `upload_counts` is by the uploads' holders."""
+    counts = Counter[int]()
+    for holders, upload_count in upload_counts.items():
+        counts.update(dict.fromkeys(holders, upload_count))
+    min_count = (1 - MAX_MISSING_ROW_FRACTION) * sum(upload_counts.values())
+    return {node for node, held_count in counts.items() if held_count >= min_count}
 
 
 class UploadSet:
@@ -53,6 +63,10 @@ class UploadSet:
         """Nearly all uploads have one layout. Rows are by attempt ID."""
         for row, upload in enumerate(uploads):
             self.rows_by_layout[upload.layout][upload.name.attempt_id] = row
+
+    @cached_property
+    def complete_holders(self) -> set[int]:
+        return select_complete_holders(Counter(upload.layout.holders for upload in self.uploads))
 
 
 class TileReader:
@@ -223,14 +237,16 @@ class TileReader:
         """Cache the rows that the disk should not have, because the scan reads them again.
 
         The shards that this node is assigned share stripes and round trips, so they are fetched
-        together.
+        together. Those of a node that missed many uploads may have gone to other nodes.
         """
         if not self.count_remote_rows(uploads, shard_index):
             return
         nodes, shard_count = self._peers.list_fit_nodes(), uploads.shard_count
         assigned = uploads.placement.list_assigned_shards(self.node_index, nodes, shard_count)
-        indices = assigned if (is_group := shard_index in assigned) else [shard_index]
-        async with self._fetch_locks[None if is_group else shard_index]:
+        is_assigned = shard_index in assigned
+        is_holder = self.node_index in uploads.complete_holders
+        indices = assigned if is_assigned and is_holder else [shard_index]
+        async with self._fetch_locks[None if is_assigned else shard_index]:
             if keys := self.list_uncached_slices(uploads.uploads, indices, is_remote_only=True):
                 uploads.row_counts["taken_over_rows"] += len(keys)
                 await self.cache_slices(keys, is_urgent)

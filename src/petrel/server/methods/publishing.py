@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from petrel.protocol.messages import RoundState
 from petrel.rpc.methods import ConnectionKind, Empty, Method
 from petrel.storage.blob_store import BlobKind, BlobName
 
@@ -119,6 +120,6 @@ STORE_TEACHER_SLICE = Method(12, SliceHeader, list[int], 30, ConnectionKind.BULK
 """Replies with the `forwarding_targets` that have accepted the slice."""
 SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
 DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
-LIST_CACHED_SHARDS = Method(15, int, frozenset[int], 5)
-"""By round number."""
+COUNT_MISSING_ROWS = Method(15, tuple[int, RoundState], list[int], 5)
+"""The request has a round's number and state. The reply is by shard index."""
 LIST_FIRST_RELEASE_FINDINGS = Method(24, FirstReleaseRequest, set[int], 300)

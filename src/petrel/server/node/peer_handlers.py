@@ -23,9 +23,9 @@ from petrel.server.methods.nodes import (
 from petrel.server.methods.publishing import (
     ANALYZE_FINDING,
     COMBINE_SHARD,
+    COUNT_MISSING_ROWS,
     DIAGNOSE_UPLOADS,
     DISCARD_TEACHER,
-    LIST_CACHED_SHARDS,
     LIST_FIRST_RELEASE_FINDINGS,
     SCREEN_FINDING,
     STORE_STATISTICS,
@@ -100,7 +100,7 @@ def _register_task_methods(services: TaskServices) -> None:
     peers.register_call(
         LIST_FIRST_RELEASE_FINDINGS, services.publishing.round_jobs.list_first_release_findings
     )
-    peers.register_call(LIST_CACHED_SHARDS, services.publishing.round_jobs.list_cached_shards)
+    peers.register_call(COUNT_MISSING_ROWS, services.publishing.round_jobs.count_missing_rows)
     peers.register_call(GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
     peers.register_call(EXEMPT_ATTEMPT, services.uploads.attempt_budget.exempt_attempt)
     peers.register_exchange(RESUME_UPLOAD, services.uploads.resume_router.handle_resume)

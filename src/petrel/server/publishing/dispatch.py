@@ -6,10 +6,9 @@ from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from petrel.placement.placement import Placement
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
-from petrel.server.methods.publishing import LIST_CACHED_SHARDS
+from petrel.server.methods.publishing import COUNT_MISSING_ROWS
 from petrel.server.publishing.job_scheduler import dispatch_jobs
 from petrel.server.publishing.workspace import RoundWorkspace
 
@@ -20,7 +19,7 @@ Job = Callable[[int, int], Coroutine[Any, Any, Result]]
 STANDBY_DELAY_SECONDS = 0.3
 """From the start of a stage. A result that exists already arrives within it from any region."""
 LINK_BYTES_PER_SECOND = 2e8
-CACHED_SHARDS_TIMEOUT_SECONDS = 0.5
+ROW_COUNTS_TIMEOUT_SECONDS = 0.5
 
 
 async def dispatch_findings(
@@ -63,42 +62,54 @@ async def dispatch_shards(
     shards: Collection[int],
     run_job: Job[Result],
 ) -> dict[int, Result]:
-    """While sites wait, a node that has cached a shard relieves its owner. Raises ApiError.
+    """Give each shard to its owner or standby, unless another node has many more of its rows.
 
-    An unfit one of `nodes` gets jobs only if it has cached a shard that its standby lacks.
+    A node whose shards have all gone to others gets no job, like an unfit one. Raises ApiError.
     """
-    number, fit_nodes = workspace.closed.round.number, set(peers.list_fit_nodes()) & set(nodes)
-    unfit_nodes = set(nodes) - fit_nodes if fit_nodes else set()
-    asked_nodes = nodes if workspace.is_urgent or unfit_nodes else []
-    cached = FanOut({i: peers.call(i, LIST_CACHED_SHARDS, number) for i in asked_nodes})
-    placement = workspace.plan.placement
-    moved_shards = [index for index in shards if placement.get_owner(index) in unfit_nodes]
-    unfit_nodes -= await _list_needed_owners(placement, moved_shards, fit_nodes, cached)
+    round_, placement = workspace.closed.round, workspace.plan.placement
+    fit_nodes = set(peers.list_fit_nodes()).intersection(nodes) or set(nodes)
+    complete_nodes = fit_nodes & workspace.complete_holders
+    defaults = {
+        index: placement.get_assignee(index, fit_nodes)
+        for index in shards
+        if fit_nodes and placement.get_owner(index) not in complete_nodes
+    }
+    asked_nodes = nodes if workspace.is_urgent or defaults else []
+    request = round_.number, round_.state
+    counts = FanOut({i: peers.call(i, COUNT_MISSING_ROWS, request) for i in asked_nodes})
+
+    def count_missing_rows(node_index: int, index: int) -> int:
+        replies = counts.results
+        return (
+            replies[node_index][index] if node_index in replies else len(workspace.closed.uploads)
+        )
+
+    def has_inputs(node_index: int, index: int) -> bool:
+        return count_missing_rows(node_index, index) <= workspace.max_missing_row_count
+
+    def select_assignee(index: int) -> int:
+        row_counts = {node: count_missing_rows(node, index) for node in nodes}
+        max_count = min(row_counts.values()) + workspace.max_missing_row_count
+        best_nodes = {node for node in nodes if row_counts[node] <= max_count}
+        if defaults[index] in best_nodes:
+            return defaults[index]
+        return placement.get_assignee(index, best_nodes & fit_nodes or best_nodes)
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(ROW_COUNTS_TIMEOUT_SECONDS):
+            await counts.wait_until(lambda: all(map(has_inputs, defaults.values(), defaults)))
+    assignees = {index: select_assignee(index) for index in defaults}
+    relieved_nodes = set(defaults.values()) - complete_nodes
     return await dispatch_jobs(
         shards,
-        [node for node in nodes if node not in unfit_nodes],
+        sorted((fit_nodes - relieved_nodes).union(assignees.values())),
         placement,
         workspace.concurrent_shard_count,
         run_job,
-        has_inputs=lambda node, index: index in cached.results.get(node, ()),
-        fetch_seconds=_estimate_decoding_seconds(workspace),
+        has_inputs,
+        _estimate_decoding_seconds(workspace),
+        assignees,
     )
-
-
-async def _list_needed_owners(
-    placement: Placement, shards: list[int], fit_nodes: set[int], cached: FanOut[frozenset[int]]
-) -> set[int]:
-    """Return the owners that have cached one of `shards` that its fit assignee has not."""
-    assignees = {index: placement.get_assignee(index, fit_nodes) for index in shards}
-
-    def list_uncached_shards() -> list[int]:
-        return [i for i, node in assignees.items() if i not in cached.results.get(node, ())]
-
-    with suppress(TimeoutError):
-        async with asyncio.timeout(CACHED_SHARDS_TIMEOUT_SECONDS):
-            await cached.wait_until(lambda: not list_uncached_shards())
-    owners = {index: placement.get_owner(index) for index in list_uncached_shards()}
-    return {node for index, node in owners.items() if index in cached.results.get(node, ())}
 
 
 def _estimate_decoding_seconds(workspace: RoundWorkspace) -> float:

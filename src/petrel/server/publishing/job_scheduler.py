@@ -4,7 +4,7 @@ import asyncio
 import time
 from bisect import insort
 from collections import Counter, deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar
 
 from petrel.placement.placement import Placement
@@ -40,11 +40,16 @@ class JobScheduler:
         now: float,
         has_inputs: InputCheck = lambda node_index, job: False,
         fetch_seconds: float = 0,
+        assignees: Mapping[int, int] | None = None,
     ) -> None:
-        """`fetch_seconds` is for how long one owner's inputs would occupy the links of all."""
+        """`fetch_seconds` is for how long one owner's inputs would occupy the links of all.
+
+        `assignees` has nodes by job, and overrides `placement` while those are in `nodes`.
+        """
         self.nodes = set(nodes)
         self.unfinished = set(jobs)
         self._placement = placement
+        self._assignees = assignees or {}
         self._started_at = now
         self._has_inputs = has_inputs
         self._min_delay_seconds = max(TAKEOVER_DELAY_SECONDS, fetch_seconds)
@@ -88,7 +93,9 @@ class JobScheduler:
     def _assign_waiting_jobs(self) -> dict[int, deque[int]]:
         queues: dict[int, deque[int]] = {node: deque() for node in self.nodes}
         for job in sorted(self.unfinished.difference(self._start_times)) if queues else ():
-            queues[self._placement.get_assignee(job, self.nodes)].append(job)
+            if (node := self._assignees.get(job)) is None or node not in queues:
+                node = self._placement.get_assignee(job, self.nodes)
+            queues[node].append(job)
         return queues
 
     def _select_job(self, node_index: int, now: float) -> int | None:
@@ -153,12 +160,15 @@ async def dispatch_jobs(
     run_job: Callable[[int, int], Coroutine[Any, Any, Result]],
     has_inputs: InputCheck = lambda node_index, job: False,
     fetch_seconds: float = 0,
+    assignees: Mapping[int, int] | None = None,
 ) -> dict[int, Result]:
     """Call `run_job(node, job)` until every job has a result.
 
     A node that raises ApiError gets no further job; if all do, the last error is raised.
     """
-    scheduler = JobScheduler(jobs, nodes, placement, time.monotonic(), has_inputs, fetch_seconds)
+    scheduler = JobScheduler(
+        jobs, nodes, placement, time.monotonic(), has_inputs, fetch_seconds, assignees
+    )
     results: dict[int, Result] = {}
     last_error: ApiError = UnavailableError("no node is operational")
     calls: dict[asyncio.Task[Result], tuple[int, int]] = {}

@@ -24,6 +24,7 @@ from petrel.metadata.teachers.collusion_scans import (
 )
 from petrel.metadata.teachers.publication import get_latest_version
 from petrel.protocol.errors import ConflictError
+from petrel.protocol.messages import RoundState
 from petrel.rpc.connection import Payload
 from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
@@ -134,11 +135,17 @@ class RoundJobs:
         workspace = await self._workspaces.open_workspace(request.round_number)
         return await asyncio.shield(self.start_analysis(workspace, request))
 
-    async def list_cached_shards(self, round_number: int) -> frozenset[int]:
-        workspace = await self._workspaces.open_workspace(round_number)
-        is_fit = self._peers.node_index in self._peers.list_fit_nodes()
-        has_inputs = workspace.has_inputs if is_fit else workspace.has_cached_inputs
-        return frozenset(filter(has_inputs, range(workspace.plan.geometry.shard_count)))
+    async def count_missing_rows(self, request: tuple[int, RoundState]) -> list[int]:
+        """Return by shard index how many rows this node would have to fetch.
+
+        An unfit node reports every row of a shard, unless it needs neither its disk nor its link.
+        """
+        workspace = await self._workspaces.open_workspace(*request)
+        shards = range(workspace.plan.geometry.shard_count)
+        if self._peers.node_index in self._peers.list_fit_nodes():
+            return list(map(workspace.count_remote_rows, shards))
+        row_count = len(workspace.closed.uploads)
+        return [0 if workspace.has_cached_inputs(index) else row_count for index in shards]
 
     async def list_first_release_findings(self, request: FirstReleaseRequest) -> set[int]:
         workspace = await self._workspaces.open_workspace(request.key.round_number)
@@ -224,11 +231,10 @@ class RoundJobs:
         """
         placement, count = workspace.plan.placement, workspace.plan.geometry.shard_count
         node_index, fit_nodes = self._peers.node_index, self._peers.list_fit_nodes()
-        own_shards = placement.list_shards(node_index, count)
         if node_index not in fit_nodes:
-            return list(filter(workspace.has_most_inputs, own_shards))
+            return list(filter(workspace.has_most_inputs, placement.list_shards(node_index, count)))
         assigned = placement.list_assigned_shards(node_index, fit_nodes, count)
-        return [index for index in assigned if index in own_shards or workspace.has_inputs(index)]
+        return list(filter(workspace.has_inputs, assigned))
 
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
         started_at, shards = time.monotonic(), iter(self._list_own_shards(workspace))

@@ -1,11 +1,9 @@
 """All that a node keeps in memory for a closed round, and the one place that evicts it."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from dataclasses import InitVar, dataclass, field
-from functools import cached_property
 from math import ceil
 from typing import TypeVar, TypeVarTuple
 
@@ -22,7 +20,7 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.server.concurrency import TaskCache
-from petrel.server.fragments.tiles import TileReader, UploadSet
+from petrel.server.fragments.tiles import MAX_MISSING_ROW_FRACTION, TileReader, UploadSet
 from petrel.server.methods.collusion_scan import ScanJob, ScanKey
 from petrel.server.methods.publishing import AnalysisRequest, AnalysisSource, BuildKey
 from petrel.server.processes.shared_memory import SharedValue
@@ -36,8 +34,6 @@ from petrel.storage.encryption import Keyring
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
-
-MAX_STANDBY_REMOTE_FRACTION = 0.05
 
 
 @dataclass
@@ -116,7 +112,7 @@ class RoundWorkspace:
         Such a node would fetch the samples of all findings in each job of one finding.
         """
         placement = self.finding_placement
-        nodes = self._sample_holders.intersection(fit_nodes)
+        nodes = self.complete_holders.intersection(fit_nodes)
         nodes |= {
             placement.get_assignee(index, fit_nodes)
             for index in range(self.plan.geometry.finding_count if fit_nodes else 0)
@@ -124,13 +120,14 @@ class RoundWorkspace:
         }
         return sorted(nodes)
 
-    @cached_property
-    def _sample_holders(self) -> set[int]:
-        counts = Counter[int]()
-        for layout, rows in self._uploads.rows_by_layout.items():
-            counts.update(dict.fromkeys(layout.holders, len(rows)))
-        min_count = (1 - MAX_STANDBY_REMOTE_FRACTION) * len(self.closed.uploads)
-        return {node for node, count in counts.items() if count >= min_count}
+    @property
+    def complete_holders(self) -> set[int]:
+        return self._uploads.complete_holders
+
+    @property
+    def max_missing_row_count(self) -> float:
+        """A node that fetches this many rows of a shard is about as fast as one that has all."""
+        return MAX_MISSING_ROW_FRACTION * len(self.closed.uploads)
 
     @property
     def cores_per_finding(self) -> int:
@@ -143,19 +140,19 @@ class RoundWorkspace:
         """A node's number of tiles, plus one for a shard whose slice is being sent."""
         return self._tile_count + 1
 
+    def count_remote_rows(self, shard_index: int) -> int:
+        return self.tiles.count_remote_rows(self._uploads, shard_index)
+
     def has_inputs(self, shard_index: int) -> bool:
-        """Return whether the shard costs this node about as little as it costs its owner."""
-        remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
-        return remote_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
+        return self.count_remote_rows(shard_index) <= self.max_missing_row_count
 
     def has_most_inputs(self, shard_index: int) -> bool:
-        remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
-        return 2 * remote_count < len(self.closed.uploads)
+        return 2 * self.count_remote_rows(shard_index) < len(self.closed.uploads)
 
     def has_cached_inputs(self, shard_index: int) -> bool:
         """Like `has_inputs`, for a node whose disk may hang or lack the fragments."""
         uncached_count = self.tiles.count_uncached_rows(self._uploads, shard_index)
-        return uncached_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
+        return uncached_count <= self.max_missing_row_count
 
     async def run_on_tile(
         self,

@@ -7,7 +7,7 @@ from petrel.placement.placement import Placement
 from petrel.protocol.settings import Redundancy
 from petrel.rpc.methods import NodeStatus
 
-MAX_SIZE_FACTOR = 1.15
+MAX_SIZE_FACTOR = 1.25
 """With fewer holders, a stripe has fewer data fragments, and so more bytes per slice."""
 
 
@@ -29,9 +29,12 @@ def select_holders(
     healthy = [status for status in writable if not status.has_storage_fault]
     timely = [status for status in healthy if not has_lagged(status.node_index)]
     holders = next((each for each in (timely, healthy) if len(each) >= copy_count), writable)
-    fit = [status for status in holders if status.is_fit]
-    is_cheap = get_relative_size(fit) <= MAX_SIZE_FACTOR * get_relative_size(holders)
-    return tuple(s.node_index for s in (fit if is_cheap and len(fit) >= copy_count else holders))
+    max_size = MAX_SIZE_FACTOR * get_relative_size(holders)
+    for unfit in [status for status in holders if not status.is_fit]:
+        others = [status for status in holders if status is not unfit]
+        if len(others) >= copy_count and get_relative_size(others) <= max_size:
+            holders = others
+    return tuple(status.node_index for status in holders)
 
 
 def select_omitted_holders(
