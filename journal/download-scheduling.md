@@ -22,9 +22,11 @@ A national run without the changes of this page showed where. The figures are of
 
 1. **Equal send windows** (`server/http/frontend/send_window.py`). While a worker has eight large downloads, each may have 128 KiB
    in flight beyond its path's bandwidth-delay product. A node's queue is then at most about 30 MB, and every download has the same part of it.
+   A download whose round trip shows no queue [has no limit](bugs/send-windows-cap-idle-link.md).
 2. **A node that is behind moves downloads** (`server/download_balancer.py`). Twice a second, a worker calculates when its median download will end. If
    the region's other nodes end over a second earlier, it closes some connections, and the SDK continues with a range on its next node.
    Only a client that asks for it is moved, and only once. A node without a backlog calls no peer.
+   Downloads that wait for their readers [do not count](bugs/stalled-downloads-move-others.md).
 3. **Polls need no quorum read after the publication.** A poll needs a read that began after its arrival, and a worker's polls reach the node as one
    batch. So one recent poll made all of them wait for a read, while other regions' downloads filled the link of etcd's leader. The site's second poll then won, and its request
    for the patch needed another read. Now a node reads ahead while a round is closed, and polls that still need a read form their own batch. This was found by reading the code, and

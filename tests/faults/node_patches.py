@@ -8,6 +8,7 @@ import dataclasses
 import itertools
 import os
 import random
+import socket
 import sys
 from contextlib import suppress
 
@@ -20,11 +21,13 @@ from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.metadata.rounds import attempts
 from petrel.protocol.errors import StorageFullError, UnavailableError
 from petrel.rpc.peers import Peers
+from petrel.server.listener import acceptor
 from petrel.server.publishing import closed_round
 from petrel.storage.blob_store import BlobStore
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY
 
 FAILED_WRITE_COUNT = 50
+SO_MAX_PACING_RATE = 47
 HOLD_POINT_PATH = RUNTIME_DIRECTORY / "hold-point"
 HELD_PATH = RUNTIME_DIRECTORY / "held-node"
 
@@ -244,6 +247,18 @@ def shorten_dead_node_timeout():
     """Not a defect: a silent node becomes absent after seconds instead of minutes."""
     replace_attribute(messages, "DEAD_NODE_SECONDS", 8)
     replace_attribute(member_rules, "DEAD_NODE_INTERVAL_SECONDS", 1)
+
+
+def limit_download_rate():
+    """Not a defect: the kernel paces each public connection at 1 MB/s."""
+    original = acceptor.create_public_socket
+
+    def create_public_socket(*arguments):
+        listening_socket = original(*arguments)
+        listening_socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 10**6)
+        return listening_socket
+
+    replace_attribute(acceptor, "create_public_socket", create_public_socket)
 
 
 def hold_voter_changes():

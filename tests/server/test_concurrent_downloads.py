@@ -1,6 +1,9 @@
 """Concurrent downloads get equal send windows, and those of a node that is behind move."""
 
+import asyncio
 import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -14,6 +17,7 @@ from petrel.server.download_balancer import compute_move_fraction
 from petrel.server.http.frontend import downloads, send_window
 from petrel.server.http.frontend.downloads import MIN_DOWNLOAD_COUNT, MIN_SIZE, Downloads
 from petrel.server.http.frontend.send_window import QUEUED_BYTES, SO_BUF_LOCK, SendWindow
+from petrel.simulation import local_cluster
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -21,8 +25,7 @@ from tests.admin.operator_support import (
     publish_round,
     wait_until,
 )
-from tests.expected_failures import expect_failure
-from tests.server.byte_workers import list_byte_workers, set_core_count
+from tests.server.byte_workers import set_core_count
 
 SIZE = 8 * 2**20
 
@@ -40,6 +43,13 @@ def clock(monkeypatch):
     monkeypatch.setattr(downloads, "time", clock)
     monkeypatch.setattr(send_window, "time", clock)
     return clock
+
+
+def create_window(clock, rate):
+    return Mock(
+        count_acknowledged_bytes=lambda: round(rate * clock.now),
+        get_receiver_limited_seconds=lambda: 0,
+    )
 
 
 def read_limit(connection):
@@ -72,7 +82,6 @@ def test_window_covers_the_path_of_a_distant_client(
     assert read_limit(connection) == pytest.approx(expected_limit, abs=2)
 
 
-@expect_failure("the count of open downloads decides, even if they leave the link idle")
 async def test_download_without_a_queue_has_no_limit(connection, monkeypatch):
     info = TcpInfo(round_trip_seconds=0.08, min_round_trip_seconds=0.08)
     monkeypatch.setattr(send_window, "read_tcp_info", lambda _: info)
@@ -115,7 +124,7 @@ async def test_movable_downloads_that_are_ahead_move_once_their_rate_is_known(cl
     rates = [0, SIZE - 1000, 2**21, *(2**20 + 1000 * index for index in range(7))]
     with ExitStack() as stack:
         for index, rate in enumerate(rates):
-            window = Mock(count_acknowledged_bytes=lambda rate=rate: round(rate * clock.now))
+            window = create_window(clock, rate)
             move = None if index == 2 else lambda index=index: moved_indices.append(index)
             stack.enter_context(registry.register_download(window, SIZE, move))
         for expected_indices in ([], [9, 8, 7], [9, 8, 7]):
@@ -123,6 +132,32 @@ async def test_movable_downloads_that_are_ahead_move_once_their_rate_is_known(cl
             await registry._balance_downloads()
             assert moved_indices == expected_indices
     assert balancer.report_backlog.call_args_list[1].args[0] == pytest.approx(7, abs=0.1)
+
+
+@pytest.mark.parametrize("cause", ["stalled-readers", "link-of-one-client"])
+async def test_downloads_that_do_not_wait_for_the_node_move_no_other(clock, cause):
+    balancer = Mock(report_backlog=AsyncMock(side_effect=lambda _, can_move: float(can_move)))
+    registry, move = Downloads(balancer), Mock()
+    with ExitStack() as stack:
+        server = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        for _ in range(10):
+            window, client = create_window(clock, 1000), "slow"
+            if cause == "stalled-readers":
+                sender = stack.enter_context(socket.create_connection(server.getsockname()))
+                sender.setblocking(False)
+                window, client = SendWindow(sender), None
+                sender.send(bytes(SIZE))
+            stack.enter_context(registry.register_download(window, SIZE, None, client))
+        for client in "ab":
+            window = create_window(clock, 2**21)
+            stack.enter_context(registry.register_download(window, SIZE, move, client))
+        registry._monitor.cancel()
+        for _ in range(2):
+            await asyncio.sleep(1)
+            clock.now += 0.5
+            await registry._balance_downloads()
+    assert balancer.report_backlog.call_args.args == (pytest.approx(3), False)
+    move.assert_not_called()
 
 
 @pytest.mark.parametrize(
@@ -143,44 +178,46 @@ def test_only_a_node_far_behind_most_peers_moves_downloads(
     assert compute_move_fraction(own_seconds, peer_seconds) == pytest.approx(expected_fraction)
 
 
-def test_node_behind_its_peers_ends_only_movable_downloads(tmp_path):
+def test_node_behind_its_peers_ends_only_movable_downloads(tmp_path, monkeypatch, pytestconfig):
+    def start_node_process(node_path, log, python):
+        is_slow = node_path == cluster.get_node_directory(0)
+        module = ["tests.faults.node_patches", "limit_download_rate"] if is_slow else ["petrel"]
+        command = [python, "-m", *module, "node", "run", node_path]
+        return subprocess.Popen(command, stdout=log, stderr=log, cwd=pytestconfig.rootpath)
+
+    monkeypatch.setattr(local_cluster, "start_node_process", start_node_process)
     shape = 2**17, 16
     settings = SMALL_NETWORK_SETTINGS | {"limits.idle_timeout_seconds": 3600}
     cluster = LocalCluster(tmp_path / "cluster", 3, *shape, settings)
     set_core_count(cluster, 1)
-    with cluster, ExitStack() as stack:
+    with cluster, ThreadPoolExecutor(MIN_DOWNLOAD_COUNT + 1) as executor:
         sites = cluster.add_sites([f"site-{index}" for index in range(MIN_DOWNLOAD_COUNT + 1)])
         uploads = [(site, create_predictions(shape, i)) for i, site in enumerate(sites[1:])]
         path = f"/v1/teachers/{publish_round(cluster.operator, uploads)}/labels.npy"
-        options = [(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)]
-        pool = urllib3.PoolManager(
-            ca_cert_data=sites[0].ca_certificate, socket_options=options, retries=False
-        )
+        pool = urllib3.PoolManager(ca_cert_data=sites[0].ca_certificate, retries=False)
 
         def start_download(site, node_index, headers):
             headers = {"Authorization": f"Bearer {site.token}", **headers}
             url = site.endpoints[node_index] + path
-            response = pool.request(
+            return pool.request(
                 "GET", url, headers=headers, preload_content=False, enforce_content_length=False
             )
-            return stack.enter_context(response), response.read(2**18)
+
+        def read_from_slow_node(site):
+            headers = {} if site is sites[0] else {MOVABLE_HEADER: "1"}
+            with start_download(site, 0, headers) as response:
+                return response.read(2 * SIZE)
 
         def has_moved_downloads():
             """The peers report a backlog of 0 for a while after their own downloads end."""
             for node_index in (1, 2):
-                for response, _ in [start_download(site, node_index, {}) for site in sites]:
+                for response in [start_download(site, node_index, {}) for site in sites]:
                     response.close()
-            if "downloads behind other nodes" not in cluster.get_log_path(0).read_text():
-                return False
-            (worker,) = list_byte_workers(cluster, 0)
-            return not addresses <= {each.raddr for each in worker.net_connections()}
+            fixed, *parts = executor.map(read_from_slow_node, sites)
+            assert fixed == content
+            assert all(map(content.startswith, parts))
+            return any(len(part) < len(content) for part in parts)
 
-        fixed, fixed_prefix = start_download(sites[0], 0, {})
-        movable = [start_download(site, 0, {MOVABLE_HEADER: "1"}) for site in sites[1:]]
-        addresses = {response.connection.sock.getsockname() for response, _ in movable}
+        content = start_download(sites[0], 1, {}).read()
         wait_until(has_moved_downloads)
-        content = fixed_prefix + fixed.read()
-        parts = [prefix + response.read(SIZE) for response, prefix in movable]
-    assert len(content) == int(fixed.headers["Content-Length"])
-    assert all(map(content.startswith, parts))
-    assert any(len(part) < len(content) for part in parts)
+    assert "downloads behind other nodes" in cluster.get_log_path(0).read_text()

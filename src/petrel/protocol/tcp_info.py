@@ -6,8 +6,9 @@ import struct
 import sys
 from typing import NamedTuple
 
-TCP_INFO = struct.Struct("=2xB49xII8xI48xQ20xI")
-"""Of `struct tcp_info`: retransmits, last_data_recv, last_ack_recv, rtt, bytes_acked, min_rtt."""
+TCP_INFO = struct.Struct("=2xB49xII8xI48xQ20xI24xQ")
+"""Of `struct tcp_info`: retransmits, last_data_recv, last_ack_recv, rtt, bytes_acked, min_rtt and
+rwnd_limited."""
 
 
 class TcpInfo(NamedTuple):
@@ -21,6 +22,8 @@ class TcpInfo(NamedTuple):
     ack_age_seconds: float = math.inf
     """Since the last ACK arrived, which the kernel also sends for a paused process."""
     min_round_trip_seconds: float = 0
+    receiver_limited_seconds: float = 0
+    """The total time for which data has waited for the peer's receive window."""
 
 
 def read_tcp_info(connection: socket.socket) -> TcpInfo:
@@ -31,6 +34,9 @@ def read_tcp_info(connection: socket.socket) -> TcpInfo:
     if not data:
         return TcpInfo()
     fields = TCP_INFO.unpack(data.ljust(TCP_INFO.size, b"\0"))
-    timeout_count, data_ms, ack_ms, microseconds, byte_count, min_microseconds = fields
+    timeout_count, data_ms, ack_ms, microseconds, byte_count, *durations = fields
     ages = data_ms / 1e3, ack_ms / 1e3
-    return TcpInfo(timeout_count, microseconds / 1e6, byte_count, *ages, min_microseconds / 1e6)
+    min_seconds, limited_seconds = (each / 1e6 for each in durations)
+    return TcpInfo(
+        timeout_count, microseconds / 1e6, byte_count, *ages, min_seconds, limited_seconds
+    )

@@ -16,7 +16,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.http.frontend.send_window import SendWindow
 
 MIN_DOWNLOAD_COUNT = 8
-"""Fewer downloads have no send window, and never move."""
+"""Fewer downloads have no send window. None moves while fewer clients wait for the node."""
 MIN_SIZE = 2**19
 """Smaller responses do not count, and a smaller remainder does not move."""
 MIN_SENT_BYTES = 2**16
@@ -33,18 +33,27 @@ class BacklogReporter(Protocol):
 
 
 class _Download:
-    def __init__(self, window: SendWindow, size: int, move: Callable[[], None] | None) -> None:
+    def __init__(
+        self, window: SendWindow, size: int, move: Callable[[], None] | None, client: str | None
+    ) -> None:
         self.move = move
+        self.client = client or self
+        self.is_receiver_limited = False
+        """Whether the client's reads limited the rate for most of the last measurement."""
         self.started_at = self._measured_at = time.monotonic()
         self.sent_bytes, self.remaining_bytes = 0, size
         self._window = window
         self._byte_count = window.count_acknowledged_bytes()
+        self._limited_seconds = window.get_receiver_limited_seconds()
 
     def estimate_remaining_seconds(self) -> float:
         """Assume the higher of the rates since the start and since the previous call."""
         now, byte_count = time.monotonic(), self._window.count_acknowledged_bytes()
         new_bytes, seconds = byte_count - self._byte_count, now - self._measured_at
         self._byte_count, self._measured_at = byte_count, now
+        limited_seconds = self._window.get_receiver_limited_seconds()
+        self.is_receiver_limited = limited_seconds - self._limited_seconds > seconds / 2
+        self._limited_seconds = limited_seconds
         self.sent_bytes += new_bytes
         self.remaining_bytes = max(0, self.remaining_bytes - new_bytes)
         mean_rate = self.sent_bytes / max(now - self.started_at, 1e-3)
@@ -53,7 +62,8 @@ class _Download:
     def can_move(self) -> bool:
         is_settled = time.monotonic() >= self.started_at + SETTLING_SECONDS
         is_in_progress = self.sent_bytes >= MIN_SENT_BYTES and self.remaining_bytes >= MIN_SIZE
-        return self.move is not None and is_settled and is_in_progress
+        is_movable = self.move is not None and not self.is_receiver_limited
+        return is_movable and is_settled and is_in_progress
 
 
 class Downloads:
@@ -65,10 +75,14 @@ class Downloads:
 
     @contextmanager
     def register_download(
-        self, window: SendWindow, size: int, move: Callable[[], None] | None
+        self,
+        window: SendWindow,
+        size: int,
+        move: Callable[[], None] | None,
+        client: str | None = None,
     ) -> Iterator[Callable[[], None]]:
         """Yield the function to call before each write. `move` ends the response, if permitted."""
-        download = _Download(window, size, move)
+        download = _Download(window, size, move, client)
         if size >= MIN_SIZE:
             self._downloads.add(download)
         if self._is_contended and (self._monitor is None or self._monitor.done()):
@@ -90,13 +104,18 @@ class Downloads:
                 await self._balance_downloads()
 
     async def _balance_downloads(self) -> None:
-        """The median ignores the few clients that have a slow link of their own, or stall."""
-        seconds = [each.estimate_remaining_seconds() for each in self._downloads]
-        can_move = self._is_contended and time.monotonic() >= self._next_move_at
+        """Each client counts once, so the median ignores the few that have a slow link.
+
+        A download that waits for its reader is no backlog of the node, and a move cannot help it.
+        """
+        estimates = {each: each.estimate_remaining_seconds() for each in self._downloads}
+        waiting = [each for each in estimates if not each.is_receiver_limited]
+        seconds = {each.client: estimates[each] for each in waiting}.values()
+        can_move = len(seconds) >= MIN_DOWNLOAD_COUNT and time.monotonic() >= self._next_move_at
         fraction = await self._balancer.report_backlog(
             statistics.median(seconds or [0]), can_move and bool(self._list_movable_downloads())
         )
-        for download in self._list_movable_downloads()[: round(fraction * len(self._downloads))]:
+        for download in self._list_movable_downloads()[: round(fraction * len(waiting))]:
             assert download.move is not None
             download.move()
             self._next_move_at = time.monotonic() + SETTLING_SECONDS

@@ -3,7 +3,7 @@
 TCP lets a fast reader keep megabytes in the link's queue. That lengthens every round trip, causes
 losses, and leaves the slow readers, which end last, less than their own links carry. So each
 download may have only QUEUED_BYTES in flight beyond what its path holds. Equal parts of the queue
-give equal rates. No download waits for another, and on an idle link the limit grows with the rate.
+give equal rates. No download waits for another, and one whose path has no queue has no limit.
 """
 
 import socket
@@ -16,6 +16,9 @@ QUEUED_BYTES = 2**17
 """Two segments of the largest size. A single one would wait for a delayed ACK."""
 PATH_BYTES_FACTOR = 1.25
 """The kernel refills a send buffer only once a third of it is free."""
+QUEUE_FACTOR = 1.25
+MEASUREMENT_ERROR_SECONDS = 0.001
+"""A path has no queue if its round trip, plus this, is under QUEUE_FACTOR times the shortest."""
 MAX_BUFFER_BYTES = 2 * 212_992
 """What the common `net.core.wmem_max` permits. Only the kernel's own tuning goes beyond it."""
 SO_BUF_LOCK = 72
@@ -39,12 +42,18 @@ class SendWindow:
             self._info = read_tcp_info(self._connection)
         return self._info.acknowledged_byte_count
 
+    def get_receiver_limited_seconds(self) -> float:
+        """Return the total as of the last `count_acknowledged_bytes`."""
+        return self._info.receiver_limited_seconds
+
     def update_limit(self) -> None:
         """A kernel that cannot remove the limit again gets none."""
         size = QUEUED_BYTES + round(PATH_BYTES_FACTOR * self._measure_path_bytes())
+        max_seconds = QUEUE_FACTOR * self._info.min_round_trip_seconds - MEASUREMENT_ERROR_SECONDS
+        has_queue = not 0 < self._info.round_trip_seconds < max_seconds
         with suppress(OSError):
             self._connection.setsockopt(socket.SOL_SOCKET, SO_BUF_LOCK, 0)
-            if size <= MAX_BUFFER_BYTES:
+            if has_queue and size <= MAX_BUFFER_BYTES:
                 # The kernel doubles the value.
                 self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size // 2)
 

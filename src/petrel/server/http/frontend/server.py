@@ -136,7 +136,8 @@ class Frontend:
         async def send_file(source: OpenRequest) -> None:
             window, size = SendWindow(source.connection.get_socket()), file.stop - file.offset
             move = source.abort_connection if MOVABLE_HEADER in source.request.headers else None
-            with self._downloads.register_download(window, size, move) as set_window:
+            client = source.connection.client
+            with self._downloads.register_download(window, size, move, client) as set_window:
                 await source.stream_range(head, file, read_block, idle_timeout_seconds, set_window)
 
         if self._shared_requests.has_request(request_id):
