@@ -24,7 +24,7 @@ A site's waits at several nodes add up. And the time for a retry counted from th
 - Counting two nodes per region, after which the SDK leaves it. The SDK's regions are measured distances, and need not be the configured ones.
 
 **Cost.** A round that closes at its deadline now waits 10 s per unresponsive node, instead of 10 s for all: 90 s while nine
-machines of 27 are silent. A round with all receipts does not wait. A node that refuses connections costs nothing, as before.
+machines of 27 are silent, and 30 s since [the SDK probes for a ready node](silent-nodes-cost-round.md). A round with all receipts does not wait. A node that refuses connections costs nothing, as before.
 
 **Tests.** `tests/faults/test_failover_time.py`, `test_deadline_is_final_after_the_delay_that_the_cluster_caused` and
 `tests/server/test_gateway_errors.py`. The reporter's script for two nodes that lose their

@@ -1,19 +1,22 @@
 """The order of the endpoints by distance. tests/faults/test_regions.py has real delays."""
 
 import math
+import time
 from types import SimpleNamespace
 
 import pytest
 
-from petrel.client.errors import ProblemError
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.network import distances
 from petrel.client.network.distances import Distances
+from petrel.client.network.endpoint import Endpoint
 from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
 from petrel.client.uploads.body import BufferedBody
 from petrel.client.uploads.transfer import UploadRecord, UploadTransfer
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode
+from petrel.protocol.operator.nodes import EndpointList
 
 HOSTS = [f"127.0.0.{index + 1}" for index in range(9)]
 
@@ -72,6 +75,41 @@ def test_second_long_poll_goes_to_another_region(tmp_path, measured_hosts):
     (transport := create_transport(tmp_path)).prefer_nearest_endpoints()
     endpoints = transport.list_hedged_endpoints()
     assert [endpoint.rank for endpoint in endpoints] == [0, 1, 0, 0, 1, 1, 1, 1, 1]
+
+
+def test_second_long_poll_leaves_a_named_region_that_is_as_near_as_the_others(
+    tmp_path, measured_hosts
+):
+    urls = [f"https://{host}:7000" for host in HOSTS]
+    regions = {name: urls[index::3] for index, name in enumerate("abc")}
+    for site_index in range(30):
+        transport = create_transport(tmp_path, site_index)
+        transport.endpoint_store.record_list(EndpointList("id", 9, urls, [], regions=regions))
+        first, second, *_ = transport.list_hedged_endpoints()
+        assert urls.index(first.url) % 3 != urls.index(second.url) % 3
+
+
+@pytest.mark.parametrize("status", [None, 503], ids=["silent", "not-ready"])
+def test_call_waits_at_only_two_nodes_that_do_not_serve(
+    tmp_path, measured_hosts, monkeypatch, status
+):
+    (transport := create_transport(tmp_path)).prefer_nearest_endpoints()
+    transport.stall_seconds, ready, called = 0.01, transport.endpoints[-2:], []
+
+    def send_request(endpoint, timeout_seconds):
+        if endpoint not in ready:
+            time.sleep(timeout_seconds)
+            if status:
+                raise ProblemError(ErrorCode.UNAVAILABLE, "no quorum", status, {})
+            raise TransportError("timed out")
+
+    def call_node(endpoint):
+        called.append(endpoint)
+        send_request(endpoint, transport.stall_seconds)
+
+    monkeypatch.setattr(Endpoint, "probe_readiness", send_request, raising=False)
+    transport.call_with_retries(call_node, retry_seconds=600)
+    assert len(called) == 3
 
 
 def test_site_leaves_a_region_after_two_refusals_and_returns_later(tmp_path, measured_hosts):

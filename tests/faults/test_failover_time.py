@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from petrel.metadata.rounds.schedule import FAILOVER_TIME
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc.node_list import create_node_list
 from petrel.server.methods.nodes import ScheduleReport
 from petrel.server.scheduling.monitor import ScheduleMonitor
-from petrel.server.scheduling.reports import FAILOVER_TIME
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import start_small_network
 from tests.faults.test_lost_time import MIN_UPLOADS, begin_round, find_processes, try_upload
@@ -55,6 +55,8 @@ def test_close_waits_for_a_failover_from_each_node(network, process_name, node_i
         ([], 0, True, 900, 0),
         ([0, 0], 0, False, 900, 2),
         ([0], 2, False, 900, 3),
+        ([], 4, False, 900, 3),
+        ([0], 4, False, 900, 4),
         ([0, 30], 0, False, 900, 1),
         ([0, 30, 70], 0, True, 900, 2),
         ([0, 30], 0, True, 20, 1),

@@ -18,7 +18,6 @@ from petrel.server.scheduling.reports import (
     merge_reports,
     select_clock_offset,
 )
-from tests.expected_failures import expect_failure
 
 TEN_O_CLOCK = datetime(2030, 1, 1, 10, tzinfo=UTC)
 HOURLY = RoundSettings()
@@ -114,7 +113,6 @@ def test_deadline_is_final_after_the_delay_that_the_cluster_caused(conditions, e
     assert next(filter(is_final, range(60)), None) == expected_close
 
 
-@expect_failure("the close waits for the longer of the two delays, and a site needs their sum")
 def test_site_of_a_silent_gateway_has_time_to_pass_the_other_silent_nodes():
     observation = Observation(
         get_time(10) + timedelta(seconds=74),

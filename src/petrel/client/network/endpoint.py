@@ -193,9 +193,15 @@ class Endpoint:
             return Response(response.status, response.headers, response.read())
 
     def probe_liveness(self, timeout_seconds: float) -> Response:
+        return self._send_probe("/healthz", timeout_seconds)
+
+    def probe_readiness(self, timeout_seconds: float) -> Response:
+        return self._send_probe("/readyz", timeout_seconds)
+
+    def _send_probe(self, path: str, timeout_seconds: float) -> Response:
         return self.fetch_response(
             "GET",
-            "/healthz",
+            path,
             connect_timeout_seconds=timeout_seconds,
             read_timeout_seconds=timeout_seconds,
         )

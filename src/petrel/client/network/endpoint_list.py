@@ -70,6 +70,11 @@ class EndpointStore:
         review = self._read_review()
         return current_urls + (review.retired_endpoints if review else [])
 
+    def list_region_endpoints(self, url: str) -> list[str]:
+        """Return the endpoints in the region of `url`, or none if that is unknown."""
+        regions = (self.endpoint_list and self.endpoint_list.regions) or {}
+        return next((urls for urls in regions.values() if url in urls), [])
+
     def record_list(self, endpoint_list: EndpointList) -> None:
         """Keep the list if it is newer. A failure to store it does not fail the request."""
         if endpoint_list.version <= self.version or not self._is_own_cluster(endpoint_list):

@@ -1,12 +1,11 @@
 """Retries and failover over the nodes of a cluster."""
 
 import math
-import operator
 import os
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import FIRST_COMPLETED, Future, as_completed, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -27,6 +26,7 @@ from petrel.client.network.endpoint import (
 )
 from petrel.client.network.endpoint_list import EndpointStore
 from petrel.client.network.outages import OutageBackoff, OutageReporter
+from petrel.client.network.readiness import find_ready_endpoint
 from petrel.client.paths import parse_path
 from petrel.client.state import StateDirectory
 from petrel.client.verifier import DocumentVerifier
@@ -56,6 +56,8 @@ FAILBACK_SECONDS = 60
 """From the last failure until a client returns to its own node, which rebalances the load."""
 REGION_FAILURE_COUNT = 2
 """After this many nearest nodes have failed one call, their region may have lost the quorum."""
+SILENT_FAILURE_COUNT = 2
+"""After this many failures that each took `stall_seconds`, a call probes for a ready node."""
 SILENT_PROBE_COUNT = 2
 """A connection is presumed dead once its node has answered this many probes, but not its request.
 
@@ -224,7 +226,7 @@ class Transport:
         progress = get_progress()
         errors: dict[Endpoint, ProblemError | TransportError] = {}
         reporter, backoff = OutageReporter(), OutageBackoff()
-        initial_stall_seconds = self.stall_seconds
+        initial_stall_seconds, silent_count = self.stall_seconds, 0
         while True:
             self.prefer_nearest_endpoints()
             now = time.monotonic()
@@ -263,8 +265,12 @@ class Transport:
                 backoff.record_failure(error.status, started_at)
                 if sum(each.rank == 0 for each in errors) >= REGION_FAILURE_COUNT:
                     self._sort_endpoints(lambda other: (other.rank != 1, other.rank))
+                silent_count += is_silent
                 if is_silent and time.monotonic() + 2 * self.stall_seconds >= deadline:
                     errors |= self._probe_endpoints([e for e in self.endpoints if e not in errors])
+                elif is_silent and silent_count >= SILENT_FAILURE_COUNT:
+                    now = time.monotonic()
+                    self._probe_endpoints([e for e in self.endpoints if e.retry_at <= now])
             else:
                 self.record_success(endpoint)
                 self.stall_seconds = max(0.9 * self.stall_seconds, MIN_STALL_SECONDS)
@@ -277,18 +283,13 @@ class Transport:
         self.stall_seconds = min(grown_seconds, max_seconds, MAX_STALL_SECONDS)
 
     def _probe_endpoints(self, endpoints: list[Endpoint]) -> dict[Endpoint, TransportError]:
-        """Probe all at once, and prefer the first that answers. Return the failures until then."""
+        """Prefer the first that is ready, and demote those before it. Return their failures."""
         timeout_seconds = 2 * self.stall_seconds  # An attempt has this time too, with its probe.
-        probes = {
-            run_in_background(partial(e.probe_liveness, timeout_seconds)): e for e in endpoints
-        }
-        errors = {}
-        for probe in as_completed(probes):
-            if not isinstance(error := probe.exception(), TransportError) or error.status:
-                (endpoint := probes[probe]).retry_at = 0
-                self._sort_endpoints(partial(operator.is_not, endpoint))
-                break
-            errors[probes[probe]] = error
+        ready, errors = find_ready_endpoint(endpoints, timeout_seconds)
+        passed = endpoints[: endpoints.index(ready)] if ready else errors
+        self._sort_endpoints(lambda other: (other is not ready, other in passed))
+        if ready:
+            ready.retry_at = 0
         return errors
 
     def prefer_nearest_endpoints(self) -> None:
@@ -315,10 +316,16 @@ class Transport:
         self._failback_at = -math.inf
 
     def list_hedged_endpoints(self) -> list[Endpoint]:
-        """Return the endpoints with a distant one second, which survives the first's region."""
+        """Return the endpoints with one of another region second, which survives the first's.
+
+        The endpoint list has the regions if the operator has named them. Otherwise the ranks tell.
+        """
         first, *others = self.endpoints
-        distant = next((each for each in others if first.rank == 0 and each.rank == 1), None)
-        return [first, *sorted(others, key=lambda each: each is not distant)]
+        region_urls = self.endpoint_store.list_region_endpoints(first.url)
+        candidates = [each for each in others if first.rank == 0 and each.rank == 1]
+        candidates += [each for each in others if each.rank < 2]
+        second = next((each for each in candidates if each.url not in region_urls), None)
+        return [first, *sorted(others, key=lambda each: each is not second)]
 
     def record_success(self, endpoint: Endpoint) -> None:
         """Prefer `endpoint`, which has an open connection, or its substitute, from now on."""

@@ -1,14 +1,15 @@
 """The body of one PATCH, and the probe that tells a slow link or node from a dead connection."""
 
 import time
-from collections.abc import Iterator
-from concurrent.futures import wait
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, wait
 from functools import partial
 
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.network.background import run_in_background
 from petrel.client.network.distances import measure_round_trip
 from petrel.client.network.endpoint import Endpoint
+from petrel.client.network.readiness import find_ready_endpoint
 from petrel.client.network.transport import MAX_STALL_SECONDS, SILENT_PROBE_COUNT
 from petrel.client.uploads.body import UploadBody
 from petrel.protocol.errors import ErrorCode
@@ -32,13 +33,13 @@ class ChunkSender:
     def __init__(
         self,
         endpoint: Endpoint,
-        fallback: Endpoint | None,
+        fallbacks: Sequence[Endpoint],
         upload_path: str,
         body: UploadBody,
         chunk: range,
     ) -> None:
         self._endpoint = endpoint
-        self._fallback = fallback
+        self._fallbacks = fallbacks
         self._upload_path = upload_path
         self._body = body
         self._chunk = chunk
@@ -77,14 +78,23 @@ class ChunkSender:
         if time.monotonic() < self._next_probe_at:
             return
         self.is_probe_unanswered = True
-        endpoint, fallback, interval = self._endpoint, self._fallback, FALLBACK_PROBE_SECONDS
+        endpoint, interval = self._endpoint, FALLBACK_PROBE_SECONDS
+        fallback = next(iter(self._fallbacks), None)
+        search: Future[tuple[Endpoint | None, object]] | None = None
         max_seconds = max(timeout_seconds, MAX_STALL_SECONDS) if fallback else timeout_seconds
         probe = run_in_background(partial(self._fetch_progress, endpoint, max_seconds))
         timeout_at = time.monotonic() + timeout_seconds
         while not wait([probe], interval).done:
+            if search and search.done():
+                fallback, search = search.result()[0] or fallback, None
             if fallback and self._is_upload_missing(fallback, interval) and not probe.done():
                 raise TransportError(
                     f"{endpoint.url} is silent; {fallback.url} cannot find its upload"
+                )
+            if len(self._fallbacks) > 1 and not search and not probe.done():
+                # The fallback may be silent too.
+                search = run_in_background(
+                    partial(find_ready_endpoint, self._fallbacks, timeout_seconds)
                 )
             if fallback and time.monotonic() > timeout_at and not probe.done():
                 if measure_round_trip(endpoint) is None:

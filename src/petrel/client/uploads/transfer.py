@@ -240,10 +240,8 @@ class UploadTransfer:
     def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response | None:
         """Return None if a proxy refused the chunk, and a smaller one may pass."""
         chunk = range(self._body.size)[self._offset : self._offset + chunk_size]
-        fallback = next(
-            (other for other in self._transport.endpoints if other is not endpoint), None
-        )
-        sender = ChunkSender(endpoint, fallback, self._get_upload_path(), self._body, chunk)
+        fallbacks = [other for other in self._transport.endpoints if other is not endpoint]
+        sender = ChunkSender(endpoint, fallbacks, self._get_upload_path(), self._body, chunk)
         if self._last_wait_seconds > MIN_BUSY_SECONDS:
             sender.delay_probe()
         headers = {

@@ -17,8 +17,10 @@ CLOCK_TOLERANCE = timedelta(seconds=30)
 """A recorded time further ahead than this was written by a wrong clock, and is not waited for."""
 ARRIVAL_GRACE = timedelta(seconds=0.25)
 """For a request that has reached a node at the deadline, but has no upload session yet."""
+FAILOVER_TIME = timedelta(seconds=10)
+"""The time in which the SDK gives up an unresponsive node and reaches another."""
 RETRY_TIME = timedelta(seconds=60)
-"""The time in which a site notices a failure and sends a full-size body again at 4 Mbit/s."""
+"""The time in which a site fails over once, and sends a full-size body again at 4 Mbit/s."""
 MAX_RETRY_EXTENSION_COUNT = 10
 """Without it, outages that are under RETRY_TIME apart would keep the deadline from passing."""
 MIN_EXTENSION = timedelta(seconds=0.25)
@@ -109,7 +111,7 @@ def is_deadline_final(round_: Round, observation: Observation, gateways: set[int
     if gateways & observation.silent_nodes:
         # The close may already have been waiting for the attempt when its gateway was lost.
         loss_delay = max(observation.node_lost_at - round_.deadline, timedelta(0))
-        delay = max(delay, loss_delay + RETRY_TIME)
+        delay = loss_delay + RETRY_TIME + max(delay - FAILOVER_TIME, timedelta(0))
     extension = min(delay, get_window(round_.settings.round))
     return observation.now >= round_.deadline + ARRIVAL_GRACE + extension
 

@@ -14,6 +14,7 @@ from petrel.metadata.rounds.schedule import (
     ARRIVAL_GRACE,
     CLOCK_TOLERANCE,
     EPOCH,
+    FAILOVER_TIME,
     RETRY_TIME,
     Observation,
     get_window,
@@ -27,7 +28,7 @@ from petrel.server.methods.nodes import GET_SCHEDULE_REPORT, ScheduleReport
 from petrel.server.processes.supervisor import WorkerHealth
 from petrel.server.recent_maximum import RecentMaximum
 from petrel.server.scheduling.reports import (
-    FAILOVER_TIME,
+    MAX_SILENT_FAILOVER_COUNT,
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
     ReceivedReport,
@@ -161,9 +162,10 @@ class ScheduleMonitor:
         """
         voters, rounds = self._peers.registry.node_list.voters, self._list_rounds()
         round_age = agreed_time - (rounds[-1].opened_at if rounds else EPOCH)
-        nodes = voters - {*self._reports, *self._peers.refusing_nodes}
-        nodes |= find_faulty_nodes(self._reports, round_age.total_seconds(), now)
-        return min(len(nodes), max(1, len(voters) // 2))
+        silent_nodes = voters - {*self._reports, *self._peers.refusing_nodes}
+        faulty_nodes = find_faulty_nodes(self._reports, round_age.total_seconds(), now)
+        count = min(len(silent_nodes), MAX_SILENT_FAILOVER_COUNT) + len(faulty_nodes)
+        return min(count, max(1, len(voters) // 2))
 
     def record_queue_delay(self, delay_seconds: float) -> None:
         """Count a socket's wait for its handshake until its upload, if it has one, has begun."""

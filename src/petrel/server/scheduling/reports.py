@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from statistics import median_high, median_low
 
-from petrel.metadata.rounds.schedule import RETRY_TIME, Observation
+from petrel.metadata.rounds.schedule import FAILOVER_TIME, RETRY_TIME, Observation
 from petrel.protocol.settings import MAX_DURATION_SECONDS
 from petrel.server.methods.nodes import ScheduleReport
 
@@ -14,8 +14,8 @@ MIN_OUTAGE_SECONDS = 2.0
 """Shorter interruptions, such as an etcd election, only delay the uploads in progress."""
 UNKNOWN_SECONDS = float(MAX_DURATION_SECONDS)
 """No window is longer."""
-FAILOVER_TIME = timedelta(seconds=10)
-"""The time in which the SDK gives up an unresponsive node and reaches another."""
+MAX_SILENT_FAILOVER_COUNT = 3
+"""The SDK waits at two nodes that do not serve, and then finds a ready one with its probes."""
 
 
 @dataclass(frozen=True)
