@@ -1,9 +1,12 @@
 """Analyses from before the close count only if the round closes with the same inputs."""
 
 import re
+from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import pytest
 
+from petrel.server.publishing import early_analyses
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import NAMES, SHAPE, start_small_network
 
@@ -29,6 +32,27 @@ def network(tmp_path_factory, request):
         monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
         with start_small_network(directory, 1) as network:
             yield network
+
+
+@pytest.mark.parametrize(
+    ("run_count", "expected_seconds"), [(0, 0), (3, 7), (16, 65_535), (17, 65_535), (1024, 65_535)]
+)
+def test_backoff_doubles_up_to_its_limit_and_ends_near_the_deadline(
+    monkeypatch, run_count, expected_seconds
+):
+    """Without the limit, the wait after 1,024 runs overflows a float."""
+    now = datetime(2030, 1, 1, tzinfo=UTC)
+    round_ = Mock(number=1, deadline=now + timedelta(days=1))
+    monkeypatch.setattr(early_analyses, "get_newest_round", lambda _: round_)
+    monkeypatch.setattr(early_analyses, "get_expected_sites", lambda *_: range(1000))
+    monkeypatch.setattr(early_analyses, "has_live_attempts", lambda *_: False)
+    monkeypatch.setattr(early_analyses, "has_screened_uploads", lambda *_: True)
+    store = Mock(snapshot=Mock(get=lambda _: None, count_records=lambda _: 1000))
+    analyzer = early_analyses.EarlyAnalyzer(store, Mock(), Mock(), Mock(), lambda: now)
+    analyzer._run_counts[1] = run_count
+    assert analyzer._get_quiet_seconds() == expected_seconds
+    round_.deadline = now + timedelta(seconds=10)
+    assert analyzer._get_quiet_seconds() == min(expected_seconds, 1)
 
 
 def count_analyses(network, number):
