@@ -112,6 +112,27 @@ def test_leadership_moves_from_a_slow_cpu_to_a_fit_node(tmp_path):
     supervisor.transfer_leadership.assert_awaited_once_with(1)
 
 
+@pytest.mark.parametrize(
+    ("conditions", "expected_leaders"),
+    [
+        ([SLOW_CPU, SLOW_CPU, {"usable_bytes": 0}], [0]),
+        ([SLOW_CPU, {"has_slow_link": True}, {"has_slow_disk": True}], [0]),
+        ([{"has_slow_link": True}, {"has_slow_disk": True}, SLOW_CPU], [0, 2]),
+        ([{"has_slow_link": True}, {"has_slow_link": True}, OUTAGE], [0]),
+    ],
+)
+def test_leadership_does_not_alternate_between_unfit_nodes(tmp_path, conditions, expected_leaders):
+    view, supervisor, leaders = create_view(tmp_path, conditions), AsyncMock(), [0]
+    supervisor.transfer_leadership.side_effect = leaders.append
+    for _ in range(4):
+        view.node_index = leaders[-1]
+        monitor = fitness.FitnessMonitor(view, supervisor, CpuMeter(1, list))
+        monitor._slow_cpu.is_slow = view.statuses[view.node_index].has_slow_cpu
+        monitor.slow_link._detector.is_slow = view.statuses[view.node_index].has_slow_link
+        asyncio.run(monitor.transfer_leadership())
+    assert leaders == expected_leaders
+
+
 @pytest.mark.slow
 def test_node_with_a_slow_cpu_is_reported_and_still_serves(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(SLOW_NODE_CODE)

@@ -68,9 +68,18 @@ class FitnessMonitor:
         )
 
     async def transfer_leadership(self) -> None:
-        """No effect unless `should_yield_leadership`, and this node's etcd member leads."""
-        if self.should_yield_leadership and (substitutes := self._peers.list_substitutes()):
-            best = min(substitutes, key=lambda status: (not status.is_fit, status.link))
+        """No effect unless `should_yield_leadership`, and this node's etcd member leads.
+
+        The target never passes it back: it is fit, or has a slow CPU while this link is slow.
+        """
+        targets = [
+            status
+            for status in (self._peers.list_substitutes() if self.should_yield_leadership else ())
+            if status.is_fit
+            or (self.slow_link.is_slow and not status.has_slow_link and not status.has_slow_disk)
+        ]
+        if targets:
+            best = min(targets, key=lambda status: (not status.is_fit, status.link))
             with suppress(EtcdError):
                 await self._supervisor.transfer_leadership(best.node_index)
 
