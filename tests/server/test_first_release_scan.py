@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 from petrel.aggregation.collusion_scan import Selection
+from petrel.aggregation.collusion_scan.selection import get_max_image_count, merge_selections
 from petrel.server.methods.publishing import BuildKey
 from petrel.server.publishing import publisher
-from petrel.server.publishing.shared_selections import SharedSelections
+from petrel.server.publishing.shared_selections import SharedSelections, add_shard
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
 SITE_COUNT, FINDING_COUNT = 200, 3
@@ -46,6 +47,36 @@ async def test_only_confirmed_findings_are_recorded(monkeypatch, parent_version,
     assert (limited_sites.keys(), record) == (confirmed, confirmed or None)
     assert events[0] == ("checked" if parent_version else {0, 1, 2})
     assert events.count(confirmed) == bool(confirmed)
+
+
+def count_retained_bytes(selections):
+    """A view retains the whole mapping of its shard."""
+    buffers = (
+        part.votes if part.votes.base is None else part.votes.base
+        for parts in selections.values()
+        for part in parts
+    )
+    return sum(map(len, {id(each): memoryview(each).cast("B") for each in buffers}.values()))
+
+
+def test_finding_with_short_selections_retains_no_votes_of_merged_ones():
+    """`_split_findings` allows twice the largest selection for each finding."""
+    generator, image_counts = np.random.default_rng(0), [256] * 9 + [128]
+    selections, last_parts, peak_bytes = {}, [], 0
+    for shard_index in range(80):
+        shard = [
+            Selection(
+                shard_index * 1000 + np.arange(count),
+                generator.random((4, count), np.float32),
+                generator.integers(0, 256, (count, SITE_COUNT), np.uint8),
+            )
+            for count in image_counts
+        ]
+        last_parts.append(shard[-1])
+        selections = add_shard(selections, [SharedSelections(enumerate(shard))])
+        peak_bytes = max(peak_bytes, count_retained_bytes(selections))
+    assert peak_bytes <= len(image_counts) * 2 * get_max_image_count(SITE_COUNT) * SITE_COUNT
+    assert np.array_equal(merge_selections(selections[9]).votes, merge_selections(last_parts).votes)
 
 
 @pytest.mark.parametrize("image_counts", [(3, 0, 5), (2, 0), (0, 0)])

@@ -2,7 +2,6 @@
 
 import asyncio
 import io
-from collections import ChainMap
 from contextlib import AsyncExitStack
 from functools import partial
 from typing import Any, TypeVar
@@ -19,7 +18,6 @@ from petrel.aggregation.collusion_scan import (
 )
 from petrel.aggregation.collusion_scan.selection import (
     ImageScores,
-    add_selection,
     find_kept_images,
     join_scores,
     select_votes,
@@ -52,7 +50,7 @@ from petrel.server.publishing.closed_round import (
     read_statistics_blob,
     require_algorithm_version,
 )
-from petrel.server.publishing.shared_selections import SharedSelections
+from petrel.server.publishing.shared_selections import SharedSelections, add_shard
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring
 
@@ -247,10 +245,6 @@ class ScanWorker:
     async def _scan_shard(self, progress: ScanProgress, shard_index: int) -> None:
         """Shards take turns until the scan is urgent."""
 
-        def merge_shard(parts: list[SharedSelections]) -> dict[int, list[Selection]]:
-            added = ChainMap(*(part.map_selections() for part in parts))
-            return {i: add_selection(progress.selections.get(i, []), added[i]) for i in added}
-
         async with AsyncExitStack() as stack:
             if not self._load.is_scan_urgent:
                 await stack.enter_async_context(self._background_lock)
@@ -260,7 +254,7 @@ class ScanWorker:
             images = workspace.plan.geometry.get_image_range(shard_index)
             parts = await workspace.run_on_tile(shard_index, _select_images, images, progress.steps)
         async with progress.merge_lock:
-            progress.selections = await run_on_cpu(merge_shard, parts)
+            progress.selections = await run_on_cpu(add_shard, progress.selections, parts)
             progress.shard_indices |= {shard_index}
 
 

@@ -3,11 +3,17 @@
 The searches later read only the few images that are the best of all shards.
 """
 
+from collections import ChainMap
 from collections.abc import Iterable
 
 import numpy as np
 
-from petrel.aggregation.collusion_scan.selection import ImageScores, Selection
+from petrel.aggregation.collusion_scan.selection import (
+    ImageScores,
+    Selection,
+    add_selection,
+    merge_selections,
+)
 from petrel.server.processes.shared_memory import SharedMemory
 
 
@@ -33,3 +39,19 @@ class SharedSelections:
             )
             for index, (scores, shape, offset) in self._entries.items()
         }
+
+
+def add_shard(
+    selections: dict[int, list[Selection]], shard_parts: list[SharedSelections]
+) -> dict[int, list[Selection]]:
+    """Return `selections`, the unmerged parts by finding index, with those of one more shard.
+
+    One unmerged part keeps the mapping of its whole shard, so all findings are merged together.
+    """
+    added = ChainMap(*(part.map_selections() for part in shard_parts))
+    result = {i: add_selection(selections.get(i, []), added[i]) for i in added}
+    if all(len(result[i]) > len(selections.get(i, [])) for i in result):
+        return result
+    return {
+        i: [merge_selections(parts)] if len(parts) > 1 else parts for i, parts in result.items()
+    }
