@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from datetime import datetime
 from pathlib import Path
 
@@ -23,6 +23,7 @@ from tests.faults.regional_cluster import RegionalCluster
 from tests.faults.testbed.isolation import build_isolated_command, is_isolated
 
 SITE_COUNT, SHAPE, SLOW_NODE, ROWS_PER_SECOND = 40, (110_000, 20), 4, 20
+EXCLUSION_SECONDS = 125
 NODE_PATCH = f"""
 import sys
 
@@ -74,8 +75,9 @@ class Experiment:
         events = (json.loads(line) for line in lines if '"teacher published"' in line)
         return max(datetime.fromisoformat(event["timestamp"]).timestamp() for event in events)
 
-    def measure_round(self, name, is_burst=True, **options):
+    def measure_round(self, name, **options):
         cluster, receipt_times = self.cluster, []
+        self.receipt_times = receipt_times
 
         def record_receipt(upload_predictions):
             def call(*arguments, **named):
@@ -87,7 +89,7 @@ class Experiment:
 
         for client in cluster.clients:
             client.upload_predictions = record_receipt(client.upload_predictions)
-        with self.create_flag("backlog" if is_burst else "no-backlog"):
+        with self.create_flag("backlog"):
             result = cluster.run_round(10, **options)
         rows = map(json.loads, (self.directory / "rows.jsonl").read_text().splitlines())
         rows = [(at, node) for at, node, number in rows if number == cluster.round_number]
@@ -103,7 +105,7 @@ class Experiment:
         )
         cluster.create_clients()
 
-    def measure_return(self, name, stack, receipt_count):
+    def measure_return(self, name, stack, receipt_count, fault_at_close=None):
         """Leave `stack` after `receipt_count` receipts. Later sites wait until all nodes serve."""
         has_returned, slots = threading.Event(), threading.Semaphore(receipt_count)
 
@@ -121,7 +123,10 @@ class Experiment:
             self.cluster.wait_for_nodes()
             time.sleep(1)
             has_returned.set()
-            yield
+            while fault_at_close and len(self.receipt_times) < SITE_COUNT:
+                time.sleep(0.01)
+            with fault_at_close or nullcontext():
+                yield
 
         for client in self.cluster.clients:
             client.upload_predictions = delay_upload(client.upload_predictions)
@@ -139,6 +144,16 @@ class Experiment:
             stack.enter_context(cluster.power_off_nodes(self.region))
             self.measure_round("without a region")
             self.measure_return(name, stack, count)
+        elif kind == "excluded-region-returns":
+            with cluster.power_off_nodes(self.region):
+                time.sleep(EXCLUSION_SECONDS)
+                self.measure_round("without an excluded region")
+            self.measure_round(name)
+        elif kind == "other-region-killed":
+            stack.enter_context(cluster.power_off_nodes(self.region))
+            self.measure_return(
+                name, stack, count, cluster.power_off_nodes(cluster.list_nodes("b"))
+            )
         elif kind in ("region-killed", "region-partitioned"):
             inject = cluster.power_off_nodes if kind == "region-killed" else cluster.partition_nodes
             self.measure_round(name, fault=inject(self.region), receipt_count=count)
