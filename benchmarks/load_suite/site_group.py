@@ -162,9 +162,7 @@ class SiteGroup:
         if schedule.is_stalled:
             site.body = StallingBody(site.body, gevent.getcurrent())
         time.sleep(max(0, schedule.start_time - time.time()))
-        with self._start_lock:
-            # Thousands of handshakes at once would make this process's own timeouts expire.
-            gevent.idle()
+        self._wait_until_idle()
         receipt = site.upload_body()
         if schedule.is_stalled:
             return
@@ -176,6 +174,7 @@ class SiteGroup:
         self._uploading_count -= 1
         self._has_changed.set()
 
+        self._wait_until_idle()
         served = site.wait_for_manifest()
         times.manifest_at = time.time()
         self._start_download_phase()
@@ -189,6 +188,15 @@ class SiteGroup:
             self._file_sizes.add(
                 site.download_teacher(site.wait_for_manifest(), self._compare_chunk)
             )
+
+    def _wait_until_idle(self) -> None:
+        """Admit one site at a time, in the order of the calls, while this process has no work.
+
+        Thousands of handshakes at once would make its own timeouts expire. In a saturated process,
+        the polls thus follow all uploads that are due, instead of taking their CPU time.
+        """
+        with self._start_lock:
+            gevent.idle()
 
     def _start_download_phase(self) -> None:
         if self._result.upload_load is None:

@@ -14,6 +14,7 @@ from petrel.protocol.operator import history
 from petrel.protocol.operator.rounds import RoundReport
 from petrel.protocol.operator.sites import SiteCategories, SiteDetails
 from petrel.protocol.operator.status import ClusterStatus, FindingReport, NodeReport
+from petrel.server.history.category_table import CATEGORY_CODES, CategoryTable
 from petrel.server.http.operator.dashboard import FILE_BODIES, HEADERS, MEDIA_TYPES
 from petrel.server.http.operator.enrolments import Enrolment
 from petrel.server.http.operator.problems import list_problems
@@ -108,8 +109,12 @@ class MockCluster:
         summaries[index] = history.FindingSummary(FINDINGS[index], 0, 0)
 
     def list_problems(self):
-        rows = self.categories.items()
-        categories = {name: dict(zip(FINDINGS, row, strict=True)) for name, row in rows}
+        names = [site.name for site in self.sites if site.state == "active"]
+        codes = [[CATEGORY_CODES[each] for each in row] for row in self.categories.values()]
+        codes = np.array(codes, np.uint8).reshape(-1, len(FINDINGS))
+        categories = CategoryTable([*self.categories], FINDINGS, codes).select_cells(
+            names, FINDINGS
+        )
         enrolment = Enrolment(self.sites, self.next_findings, [], 0, categories)
         return list_problems(self.status, enrolment, self.oldest_close_time)
 

@@ -78,7 +78,9 @@ def keep_parent_shard():
 
 def _select_uploads(select_rows, restore_rows):
     """`restore_rows` hides the defect from the site history, which would end the node."""
-    get_categories = aggregation.SiteStatistics.get_categories
+    from petrel.server.history import category_table
+
+    build_categories = category_table.build_categories
     original = closed_round.load_closed_round
 
     def load_closed_round(*arguments):
@@ -93,10 +95,12 @@ def _select_uploads(select_rows, restore_rows):
         uploads = [closed.uploads[row] for row in rows]
         return dataclasses.replace(closed, uploads=uploads, inputs=inputs)
 
+    def build_restored_categories(snapshot, number, findings, codes, sparse_findings):
+        rows = restore_rows(list(range(len(codes))))
+        return build_categories(snapshot, number, findings, codes[rows], sparse_findings)
+
     replace_attribute(closed_round, "load_closed_round", load_closed_round)
-    replace_attribute(
-        aggregation.SiteStatistics, "get_categories", lambda s: restore_rows(get_categories(s))
-    )
+    replace_attribute(category_table, "build_categories", build_restored_categories)
 
 
 def skip_upload():

@@ -25,6 +25,7 @@ TASKS_PATH = "tasks"
 ANY_TASK = "*"
 """In a subscription: every task other than the default one."""
 MAX_DERIVED_VALUE_COUNT = 16
+_MISSING: Any = object()
 
 Arguments = TypeVarTuple("Arguments")
 Record = TypeVar("Record")
@@ -114,11 +115,12 @@ class Snapshot:
         """Return `compute(self, *arguments)`, cached until `table` changes. It reads no other."""
         if (version := self._tables.get(self.get_prefix(table))) is None:
             return compute(self, *arguments)
-        if (key := (compute, *arguments)) not in version.derived_values:
+        # A thread may read a snapshot too, so the cache can be cleared between any two statements.
+        value: Value = version.derived_values.get(key := (compute, *arguments), _MISSING)
+        if value is _MISSING:
             if len(version.derived_values) >= MAX_DERIVED_VALUE_COUNT:
                 version.derived_values.clear()
-            version.derived_values[key] = compute(self, *arguments)
-        value: Value = version.derived_values[key]
+            value = version.derived_values[key] = compute(self, *arguments)
         return value
 
     def get(self, table: Table[Record], name: Name = "") -> Record | None:

@@ -49,6 +49,8 @@ def list_first_release_findings(
 
 def add_limits(inputs: RoundInputs, pairs: Iterable[tuple[int, int]]) -> RoundInputs:
     """Return `inputs` with the (site index, finding index) `pairs` limited too."""
+    if not (pairs := list(pairs)):
+        return inputs  # Each finding's job would otherwise copy [site, finding].
     is_limited = inputs.is_limited.copy()
     for site_index, finding_index in pairs:
         is_limited[inputs.site_indices.index(site_index), finding_index] = True

@@ -3,6 +3,10 @@
 from dataclasses import dataclass
 from typing import Literal
 
+import msgspec
+import numpy as np
+
+from petrel.aggregation.levels import Mask
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
@@ -11,10 +15,18 @@ from petrel.metadata.teachers import history
 from petrel.metadata.teachers.history import SITES_FILE
 from petrel.protocol.messages import Manifest
 from petrel.protocol.operator import history as messages
-from petrel.protocol.operator.history import CategorySpan, SiteHistories, SiteHistory
+from petrel.protocol.operator.history import CategorySpan, SiteHistory
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
+from petrel.server.history.category_table import (
+    CATEGORY_NAMES,
+    CategoryCodes,
+    CategoryTable,
+    find_statistics,
+    match_categories,
+    read_categories,
+)
 from petrel.server.history.files import HistoryFiles
 from petrel.server.node_load import NodeLoad
 from petrel.server.publishing.site_categories import (
@@ -22,11 +34,46 @@ from petrel.server.publishing.site_categories import (
     COUNTED_CATEGORIES,
     ELIGIBLE,
     NOT_APPROVED,
-    read_site_categories,
 )
 from petrel.storage.encryption import Keyring
 
+NEUTRAL_CATEGORIES = (ELIGIBLE, NOT_APPROVED, ABSTAINED)
+"""These have no span."""
+
 Effect = Literal["ignored", "down_weighted"]
+
+
+class StoredHistory(msgspec.Struct, frozen=True, gc=False):
+    """A SiteHistory with encoded spans. Decoding those of all sites at once would hold the GIL."""
+
+    name: str
+    round_count: int = 0
+    upload_count: int = 0
+    last_round: int = 0
+    last_upload_round: int | None = None
+    recent_outcomes: str = ""
+    spans: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode([]))
+
+    def decode_spans(self) -> list[CategorySpan]:
+        spans = msgspec.msgpack.decode(self.spans, type=list[CategorySpan])
+        # Release 0.2.0 gave the members of limited groups a category.
+        return [span for span in spans if span.category != "excluded"]
+
+    def to_message(self) -> SiteHistory:
+        return SiteHistory(
+            self.name,
+            self.round_count,
+            self.upload_count,
+            self.last_round,
+            self.last_upload_round,
+            self.recent_outcomes,
+            self.decode_spans(),
+        )
+
+
+class StoredHistories(msgspec.Struct, frozen=True):
+    last_round: int | None
+    sites: list[StoredHistory]
 
 
 @dataclass(frozen=True)
@@ -40,12 +87,9 @@ class SiteRecorder:
     keyring: Keyring
     load: NodeLoad
 
-    async def read_histories(self, snapshot: Snapshot) -> SiteHistories:
-        histories = await self.files.read_file(snapshot, SITES_FILE, SiteHistories)
-        for site in histories.sites if histories else ():
-            # Release 0.2.0 gave the members of limited groups a category.
-            site.spans[:] = [span for span in site.spans if span.category != "excluded"]
-        return histories or SiteHistories(None, [])
+    async def read_histories(self, snapshot: Snapshot) -> StoredHistories:
+        histories = await self.files.read_file(snapshot, SITES_FILE, StoredHistories)
+        return histories or StoredHistories(None, [])
 
     async def record_rounds(self) -> None:
         while history.list_unrecorded_rounds(self.store.snapshot):
@@ -57,9 +101,11 @@ class SiteRecorder:
         number = round_.number
         manifest = await self.archive.find_manifest(snapshot, round_.teacher_version or 0)
         assert manifest is not None, "a published round has a version"
-        categories = await read_site_categories(
-            snapshot, number, manifest.findings, self.blobs, self.keyring
-        )
+        categories, keyring = CategoryTable.create_empty(), self.keyring
+        if statistics := await find_statistics(snapshot, number, self.blobs, keyring):
+            categories, _ = await read_categories(
+                snapshot, number, manifest.findings, statistics, keyring
+            )
         uploaders = set(snapshot.get_all(records.UPLOADS.select_round(number)))
         previous = await self.read_histories(snapshot)
         histories = await run_on_cpu(add_round, previous, manifest, categories, uploaders)
@@ -68,53 +114,44 @@ class SiteRecorder:
 
 
 def add_round(
-    histories: SiteHistories,
-    manifest: Manifest,
-    categories: dict[str, list[str]],
-    uploaders: set[str],
-) -> SiteHistories:
-    """`categories` has one per finding for each enrolled site."""
-    sites = {site.name: site for site in histories.sites}
-    for name, row in categories.items():
-        site = sites.get(name) or SiteHistory(name, 0, 0, 0, None, "", [])
-        has_uploaded = name in uploaders
-        spans = _extend_spans(site.spans, manifest, row) if has_uploaded else site.spans
-        outcome = _summarize_row(row) if has_uploaded else messages.MISSED
-        sites[name] = SiteHistory(
+    histories: StoredHistories, manifest: Manifest, categories: CategoryTable, uploaders: set[str]
+) -> StoredHistories:
+    sites, codes = {site.name: site for site in histories.sites}, categories.codes
+    has_span = ~match_categories(codes, NEUTRAL_CATEGORIES)
+    is_counted = match_categories(codes, COUNTED_CATEGORIES)
+    outcomes = np.select(
+        [~is_counted.any(axis=1), (has_span & ~is_counted).any(axis=1), has_span.any(axis=1)],
+        [messages.IGNORED, messages.PARTLY_IGNORED, messages.DOWN_WEIGHTED],
+        messages.COUNTED,
+    ).tolist()
+    for row, name in enumerate(categories.site_names):
+        site, has_uploaded = sites.get(name) or StoredHistory(name), name in uploaders
+        outcome = outcomes[row] if has_uploaded else messages.MISSED
+        sites[name] = StoredHistory(
             name,
             site.round_count + 1,
             site.upload_count + has_uploaded,
             manifest.round,
             manifest.round if has_uploaded else site.last_upload_round,
             (site.recent_outcomes + outcome)[-messages.RECENT_ROUND_COUNT :],
-            spans,
+            _extend_spans(site, manifest, codes[row], has_span[row])
+            if has_uploaded
+            else site.spans,
         )
-    return SiteHistories(manifest.round, list(sites.values()))
+    return StoredHistories(manifest.round, list(sites.values()))
 
 
-def _get_effect(category: str) -> Effect | None:
-    if category in (ELIGIBLE, NOT_APPROVED, ABSTAINED):
-        return None
+def _get_effect(category: str) -> Effect:
     return "down_weighted" if category in COUNTED_CATEGORIES else "ignored"
 
 
 def _extend_spans(
-    spans: list[CategorySpan], manifest: Manifest, row: list[str]
-) -> list[CategorySpan]:
-    starts = {(span.finding, span.category): (span.since_round, span.since) for span in spans}
-    new_start = (manifest.round, manifest.published_at)
-    return [
-        CategorySpan(finding, category, effect, *starts.get((finding, category), new_start))
-        for finding, category in zip(manifest.findings, row, strict=True)
-        if (effect := _get_effect(category))
-    ]
-
-
-def _summarize_row(row: list[str]) -> str:
-    categories = set(row)
-    if categories.isdisjoint(COUNTED_CATEGORIES):
-        return messages.IGNORED
-    effects = set(map(_get_effect, categories))
-    if "ignored" in effects:
-        return messages.PARTLY_IGNORED
-    return messages.DOWN_WEIGHTED if "down_weighted" in effects else messages.COUNTED
+    site: StoredHistory, manifest: Manifest, codes: CategoryCodes, has_span: Mask
+) -> msgspec.Raw:
+    starts = {(s.finding, s.category): (s.since_round, s.since) for s in site.decode_spans()}
+    new_start, spans = (manifest.round, manifest.published_at), []
+    for column in np.flatnonzero(has_span).tolist():
+        finding, category = manifest.findings[column], CATEGORY_NAMES[int(codes[column])]
+        start = starts.get((finding, category), new_start)
+        spans.append(CategorySpan(finding, category, _get_effect(category), *start))
+    return msgspec.Raw(msgspec.msgpack.encode(spans))

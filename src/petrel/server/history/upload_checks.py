@@ -28,6 +28,7 @@ from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import translate_defects
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.teacher_codes import TeacherCodes
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.tiles import UploadSet
 from petrel.server.history import feedback
 from petrel.server.history.feedback import Streaks
@@ -46,6 +47,8 @@ BATCH_UPLOAD_COUNT = 128
 PURPOSE = "upload-checks"
 
 Diagnosis = dict[str, ProblemKind | None]
+EncodedStreaks = dict[int, msgspec.Raw]
+"""By site index. Decoding the Streaks of all sites at once would hold the GIL."""
 
 logger = structlog.get_logger()
 
@@ -63,7 +66,9 @@ class UploadChecker:
     async def list_problems(self, snapshot: Snapshot, site_name: str) -> list[UploadProblem]:
         """Raises ApiError."""
         site_index = snapshot.get_all(records.SITES)[site_name].index
-        return feedback.list_problems((await self._read_streaks(snapshot)).get(site_index, {}))
+        return feedback.list_problems(
+            _decode_streaks(await self._read_streaks(snapshot), site_index)
+        )
 
     async def check_round(self, number: int) -> None:
         """Skip a round that keeps failing, because the next publication waits for it."""
@@ -114,13 +119,12 @@ class UploadChecker:
         images = np.concatenate([geometry.get_image_range(i).start + each for i, each in shards])
         rows = workspace.plan.get_set_rows(images)
         teacher_codes = (await read_teacher_rows(self.codes, manifest, rows)).tobytes()
-        streaks = dict(await self._read_streaks(snapshot))
+        previous = await self._read_streaks(snapshot)
 
-        async def check_batch(node_index: int, batch_index: int) -> list[Diagnosis]:
+        async def check_batch(node_index: int, batch_index: int) -> bytes:
             request = UploadCheckRequest(number, batch_index, manifest.findings, teacher_codes)
             sealed = await self.peers.call(node_index, DIAGNOSE_UPLOADS, request)
-            content = self.keyring.unseal(PURPOSE, sealed)
-            return msgspec.msgpack.decode(content, type=list[Diagnosis])
+            return self.keyring.unseal(PURPOSE, sealed)
 
         batches = range(ceil(len(closed.uploads) / BATCH_UPLOAD_COUNT))
         results = await dispatch_jobs(
@@ -130,17 +134,32 @@ class UploadChecker:
             workspace.budget.core_count,
             check_batch,
         )
-        diagnoses = chain.from_iterable(results[index] for index in batches)
-        for upload, kinds in zip(closed.uploads, diagnoses, strict=True):
-            previous = streaks.get(upload.site_index, {})
-            streaks[upload.site_index] = feedback.extend_streaks(previous, kinds, number)
+        site_indices = [upload.site_index for upload in closed.uploads]
+        contents = [results[index] for index in batches]
+        streaks = await run_on_cpu(_add_diagnoses, previous, site_indices, contents, number)
         change = await self.files.write_file(snapshot, CHECKS_FILE, streaks, number)
         await self.store.run_transaction(history.replace_files, {CHECKS_FILE: change})
         logger.info("uploads checked", round=number, **timer.get_log_fields())
 
-    async def _read_streaks(self, snapshot: Snapshot) -> dict[int, Streaks]:
-        """By site index."""
-        return await self.files.read_file(snapshot, CHECKS_FILE, dict[int, Streaks]) or {}
+    async def _read_streaks(self, snapshot: Snapshot) -> EncodedStreaks:
+        return await self.files.read_file(snapshot, CHECKS_FILE, EncodedStreaks) or {}
+
+
+def _decode_streaks(streaks: EncodedStreaks, site_index: int) -> Streaks:
+    encoded = streaks.get(site_index)
+    return {} if encoded is None else msgspec.msgpack.decode(encoded, type=Streaks)
+
+
+def _add_diagnoses(
+    previous: EncodedStreaks, site_indices: list[int], batches: list[bytes], round_number: int
+) -> EncodedStreaks:
+    """Together, `batches` encode one Diagnosis for each of `site_indices`."""
+    decoded = (msgspec.msgpack.decode(batch, type=list[Diagnosis]) for batch in batches)
+    streaks = dict(previous)
+    for index, kinds in zip(site_indices, chain.from_iterable(decoded), strict=True):
+        extended = feedback.extend_streaks(_decode_streaks(previous, index), kinds, round_number)
+        streaks[index] = msgspec.Raw(msgspec.msgpack.encode(extended))
+    return streaks
 
 
 def _diagnose_votes(

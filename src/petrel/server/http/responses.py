@@ -1,12 +1,25 @@
 """JSON responses and problem documents."""
 
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, TypeVar, cast
 
 import msgspec
 from aiohttp import web
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, RETRYABLE_STATUSES, ApiError, ErrorCode
 from petrel.protocol.tasks import DEFAULT_TASK, add_task_option
+from petrel.server.concurrency import run_on_cpu
+
+Item = TypeVar("Item")
+
+
+async def encode_items(items: Iterable[Item]) -> list[Item]:
+    """Consume `items` in a thread, and return their JSON, which only a response can contain.
+
+    A single call of msgspec would hold the GIL for the whole list.
+    """
+    encoded = await run_on_cpu(lambda: [msgspec.Raw(msgspec.json.encode(each)) for each in items])
+    return cast(list[Item], encoded)
 
 
 def create_json_response(document: Any, status: int = 200) -> web.Response:

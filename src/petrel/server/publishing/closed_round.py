@@ -75,7 +75,7 @@ def apply_closure(
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
     site_indices = [upload.site_index for upload in ordered]
     finding_count = len(closure.fault_budgets)
-    may_vote = _unpack_masks(list(map(closure.get_vote_mask, site_indices)), finding_count)
+    may_vote = unpack_masks(list(map(closure.get_vote_mask, site_indices)), finding_count)
     is_limited = np.zeros_like(may_vote)
     finding_keys = get_finding_keys(snapshot, round_)
     ordinal = get_round_ordinal(snapshot, number)
@@ -97,11 +97,11 @@ def apply_closure(
     )
     if round_.part.is_whole:
         return ClosedRound(round_, ordered, inputs)
-    rosters = _unpack_masks([int(m, 16) for m in closure.roster_masks.values()], finding_count)
+    rosters = unpack_masks([int(m, 16) for m in closure.roster_masks.values()], finding_count)
     return ClosedRound(round_, ordered, inputs, rosters)
 
 
-def _unpack_masks(masks: list[int], finding_count: int) -> Mask:
+def unpack_masks(masks: list[int], finding_count: int) -> Mask:
     """Return [site, finding]."""
     size = -(-finding_count // 8)
     content = b"".join(mask.to_bytes(size, "little") for mask in masks)

@@ -22,9 +22,11 @@ from petrel.protocol.operator.sites import (
 )
 from petrel.protocol.operator.tasks import TaskEnrolment
 from petrel.protocol.settings import flatten_settings
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.responses import encode_items
 from petrel.server.proxy_sets import ProxySets
 
 
@@ -42,7 +44,8 @@ class AdministrationHandlers:
     async def list_sites(self) -> list[SiteDetails]:
         """Every site that was ever enrolled, in index order."""
         snapshot = await self.store.read_snapshot()
-        return list(reports.describe_sites(snapshot, self.findings).values())
+        sites = await run_on_cpu(reports.describe_sites, snapshot, self.findings)
+        return await encode_items(sites.values())
 
     @operator_route("POST", "sites")
     async def add_sites(self, caller: Caller, body: SiteEnrolment) -> list[SiteDetails]:

@@ -1,25 +1,27 @@
 """The sites and the rosters' quorums, computed once per change instead of at every poll."""
 
+import asyncio
 import zlib
-from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import msgspec
+import numpy as np
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.access.enrolment import get_current_round_number
-from petrel.metadata.rounds.queries import RoundRule, get_newest_round
-from petrel.protocol.operator.history import MISSED, SiteHistories
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_sites_revision
+from petrel.protocol.operator.history import MISSED
 from petrel.protocol.operator.sites import SiteDetails
 from petrel.protocol.operator.status import FindingReport
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.history.category_table import CATEGORY_CODES, UNKNOWN, CategoryTable
+from petrel.server.history.sites import StoredHistories
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.publications import Publication
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.publishing.site_categories import (
-    NO_UPLOAD,
-)
+from petrel.server.publishing.site_categories import NO_UPLOAD
 
 ABSENCE_ROUND_COUNT = 3
 
@@ -29,25 +31,14 @@ class Enrolment:
     """`findings` describes the newest round, and `checksum` covers `sites`.
 
     `outdated_site_names` are the active sites that have not scored the newest proxy set.
-    `last_categories` is by site name and finding; see `_collect_last_categories`.
-
+    `last_categories` has the active sites, and is UNKNOWN where they are no longer approved.
     """
 
     sites: list[SiteDetails]
     findings: list[FindingReport]
     outdated_site_names: list[str]
     checksum: int
-    last_categories: dict[str, dict[str, str]]
-
-    @cached_property
-    def names_by_category(self) -> dict[str, dict[str, list[str]]]:
-        """The active sites that are still approved, by their last category and by finding."""
-        names: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
-        for site in (site for site in self.sites if site.state == "active"):
-            categories = self.last_categories.get(site.name, {})
-            for finding in categories if site.findings is None else site.findings:
-                names[categories.get(finding, "")][finding].append(site.name)
-        return names
+    last_categories: CategoryTable
 
 
 class EnrolmentReader:
@@ -55,49 +46,73 @@ class EnrolmentReader:
         self._proxy_sets = proxy_sets
         self._rule = rule
         self._cached: tuple[object, Enrolment] | None = None
+        self._lock = asyncio.Lock()
 
-    def describe_enrolment(
-        self, snapshot: Snapshot, publication: Publication | None, histories: SiteHistories
+    async def describe_enrolment(
+        self, snapshot: Snapshot, publication: Publication | None, histories: StoredHistories
     ) -> Enrolment:
         """`snapshot` is the store's current one."""
         newest = get_newest_round(snapshot)
         key = (
             (publication and publication.manifest.version, histories.last_round),
             (newest.number, get_current_round_number(snapshot), newest.settings),
-            dict(snapshot.get_all(records.SITES)),
-            dict(snapshot.get_all(records.PROXY_SETS)),
-            dict(snapshot.get_all(records.SCORED_SETS)),
+            get_sites_revision(snapshot),
+            snapshot.get_all_encoded(records.PROXY_SETS),
+            snapshot.get_all_encoded(records.SCORED_SETS),
         )
-        if self._cached is None or self._cached[0] != key:
-            categories = _collect_last_categories(publication, histories) if publication else {}
-            self._cached = key, self._compute_enrolment(snapshot, categories)
-        return self._cached[1]
+        all_findings = self._proxy_sets.list_findings_by_key()
+        round_findings = self._proxy_sets.get_current_set().findings
 
-    def _compute_enrolment(
-        self, snapshot: Snapshot, categories: dict[str, dict[str, str]]
-    ) -> Enrolment:
-        proxy_sets = self._proxy_sets
-        sites = list(reports.describe_sites(snapshot, proxy_sets.list_findings_by_key()).values())
-        findings, newest_id = proxy_sets.get_current_set().findings, proxy_sets.get_newest_set().id
-        active_names = [site.name for site in sites if site.state == "active"]
-        return Enrolment(
-            sites,
-            reports.describe_unpublished_findings(snapshot, findings, self._rule, categories),
-            [name for name in active_names if proxy_sets.get_scored_set(name).id != newest_id],
-            zlib.crc32(msgspec.msgpack.encode(sites)),
-            categories,
-        )
+        def compute_enrolment() -> Enrolment:
+            sites = list(reports.describe_sites(snapshot, all_findings).values())
+            categories = CategoryTable.create_empty()
+            if publication:
+                categories = _collect_last_categories(publication, histories, all_findings)
+            active_sites = [site for site in sites if site.state == "active"]
+            checksum = 0
+            for site in sites:
+                checksum = zlib.crc32(msgspec.msgpack.encode(site), checksum)
+            return Enrolment(
+                sites,
+                reports.describe_unpublished_findings(
+                    snapshot, round_findings, self._rule, categories
+                ),
+                [site.name for site in active_sites if not site.has_newest_proxy_set],
+                checksum,
+                _select_approved_cells(snapshot, categories, active_sites, all_findings),
+            )
+
+        async with self._lock:
+            if self._cached is None or self._cached[0] != key:
+                self._cached = key, await run_on_cpu(compute_enrolment)
+            return self._cached[1]
 
 
 def _collect_last_categories(
-    publication: Publication, histories: SiteHistories
-) -> dict[str, dict[str, str]]:
+    publication: Publication, histories: StoredHistories, findings: Sequence[str]
+) -> CategoryTable:
     """Return the latest version's categories, or the last upload's after a short absence."""
-    findings = [report.finding for report in publication.findings]
-    rows = publication.sites
-    categories = {name: dict(zip(findings, row, strict=True)) for name, row in rows.items()}
+    table = publication.categories.select_cells(publication.categories.site_names, findings)
+    absent_rows = np.flatnonzero((table.codes == CATEGORY_CODES[NO_UPLOAD]).any(axis=1))
+    rows = {table.site_names[row]: table.codes[row] for row in absent_rows.tolist()}
+    columns = {finding: column for column, finding in enumerate(findings)}
     for site in histories.sites:
-        has_recent_upload = set(site.recent_outcomes[-ABSENCE_ROUND_COUNT:]) != {MISSED}
-        if has_recent_upload and NO_UPLOAD in rows.get(site.name, ()):
-            categories[site.name] = {span.finding: span.category for span in site.spans}
-    return categories
+        if site.name in rows and set(site.recent_outcomes[-ABSENCE_ROUND_COUNT:]) != {MISSED}:
+            rows[site.name][:] = CATEGORY_CODES[UNKNOWN]
+            for span in site.decode_spans():
+                if span.finding in columns:
+                    rows[site.name][columns[span.finding]] = CATEGORY_CODES[span.category]
+    return table
+
+
+def _select_approved_cells(
+    snapshot: Snapshot, table: CategoryTable, sites: list[SiteDetails], findings: Sequence[str]
+) -> CategoryTable:
+    """`findings` is by key, as the indices of a roster are."""
+    selected = table.select_cells([site.name for site in sites], findings)
+    all_sites, is_approved = snapshot.get_all(records.SITES), np.zeros_like(selected.codes, bool)
+    for row, site in zip(is_approved, sites, strict=True):
+        roster = all_sites[site.name].roster
+        row[slice(None) if roster is None else roster] = True
+    selected.codes[~is_approved] = CATEGORY_CODES[UNKNOWN]
+    return selected

@@ -21,6 +21,8 @@ from petrel.protocol.reference_labels import (
     ReferenceLabelsChange,
     ReferenceLabelsReport,
 )
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.history.category_table import CategoryTable
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route, require_cluster_key
@@ -56,7 +58,10 @@ class FindingHandlers:
         """Each finding's roster size and quorum in the newest round."""
         snapshot = await self.store.read_snapshot()
         findings = self.proxy_sets.get_current_set().findings
-        return reports.describe_unpublished_findings(snapshot, findings, self.rule, {})
+        categories = CategoryTable.create_empty()
+        return await run_on_cpu(
+            reports.describe_unpublished_findings, snapshot, findings, self.rule, categories
+        )
 
     @operator_route("GET", "reference-labels")
     async def count_reference_labels(self) -> ReferenceLabelsReport:

@@ -13,6 +13,7 @@ from petrel.protocol.operator.status import FindingReport, GapReason
 from petrel.protocol.sparse_votes import (
     SAFE_VOTE_SHARE,
 )
+from petrel.server.history.category_table import SUSPENDED_WITHOUT_VOTES
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
@@ -22,8 +23,6 @@ from petrel.server.publishing.site_categories import (
     SUSPENDED,
 )
 
-SUSPENDED_WITHOUT_VOTES = "suspended_without_votes"
-"""A suspended site that did not upload or did not score the finding. It is never reported."""
 UNINFORMED_CATEGORIES = (ABSTAINED, SPARSE, "constant", "uncorrelated", "weak")
 ROSTER_REMEDY = (
     "A smaller roster lowers the quorum: if your own review shows that a site lacks training data "

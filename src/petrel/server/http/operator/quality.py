@@ -14,6 +14,7 @@ from petrel.server.history.sites import SiteRecorder
 from petrel.server.history.versions import VersionRecorder
 from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.responses import encode_items
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,9 @@ class QualityHandlers:
     @operator_route("GET", "history/sites")
     async def get_site_histories(self) -> SiteHistories:
         """Each site's participation, and since when its votes are ignored or down-weighted."""
-        return await self.sites.read_histories(await self.store.read_snapshot())
+        stored = await self.sites.read_histories(await self.store.read_snapshot())
+        sites = await encode_items(site.to_message() for site in stored.sites)
+        return SiteHistories(stored.last_round, sites)
 
     @operator_route("POST", "teachers/accept")
     async def accept_teacher(self, caller: Caller, body: Acceptance) -> Acceptance:

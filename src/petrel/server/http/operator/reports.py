@@ -6,8 +6,7 @@ is a category per finding.
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from itertools import compress
-from operator import itemgetter
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -32,10 +31,18 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.operator.rounds import RoundReport
 from petrel.protocol.operator.sites import SiteDetails
 from petrel.protocol.operator.status import FindingReport, GapReason
+from petrel.server.history.category_table import (
+    CATEGORY_CODES,
+    SUSPENDED_WITHOUT_VOTES,
+    CategoryCodes,
+    CategoryTable,
+    RoundCategories,
+    count_categories,
+    match_categories,
+)
 from petrel.server.history.round_details import list_missing_sites
 from petrel.server.http.operator.gaps import (
     GAP_REMEDIES,
-    SUSPENDED_WITHOUT_VOTES,
     UNINFORMED_CATEGORIES,
     describe_finding,
 )
@@ -56,7 +63,7 @@ RETRACTION_DETAIL = "The retraction restored a version that lacks these labels."
 class ScoredSet(NamedTuple):
     """A site's scored proxy set. `image_share` is the share of the round's images that it has."""
 
-    findings: Collection[str]
+    findings: frozenset[str]
     image_share: float
 
     def explains_abstentions(self, finding: str, category: str) -> bool:
@@ -74,12 +81,17 @@ def describe_sites(
     all_sites = snapshot.get_all(records.SITES)
     selected = all_sites if names is None else {name: all_sites[name] for name in names}
     sites = sorted(selected.items(), key=lambda item: item[1].index)
+
+    @cache
+    def list_findings(roster: tuple[int, ...]) -> list[str]:
+        return [findings[index] for index in roster]
+
     return {
         name: SiteDetails(
             name,
             site.index,
             get_site_state(site, round_number),
-            None if site.roster is None else [findings[index] for index in site.roster],
+            None if site.roster is None else list_findings(tuple(site.roster)),
             site.first_round,
             site.last_round,
             not sets or sets[get_scored_set_number(snapshot, name)].id == sets[-1].id,
@@ -118,14 +130,11 @@ def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundR
 
 
 def describe_unpublished_findings(
-    snapshot: Snapshot,
-    findings: Sequence[str],
-    rule: RoundRule,
-    last_categories: Mapping[str, Mapping[str, str]],
+    snapshot: Snapshot, findings: Sequence[str], rule: RoundRule, last_categories: CategoryTable
 ) -> list[FindingReport]:
     """Predict the gaps of the newest round, if the sites vote as in `last_categories`.
 
-    That is by site name and finding. A site without an entry is assumed to pass screening.
+    A site without an entry is assumed to pass screening.
     """
     round_ = get_newest_round(snapshot)
     _, rosters = get_rosters(snapshot, round_)
@@ -134,50 +143,30 @@ def describe_unpublished_findings(
     uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
     is_excluded = [s.is_revoked and (s.is_suspended or n not in uploads) for n, s in sites.items()]
     rosters[np.array(is_excluded, np.bool_)] = False
-
-    # Only the sites with another category than ELIGIBLE take a step for each finding.
-    counts_by_finding = {finding: Counter[str]() for finding in findings}
-    kept_categories = {NO_UPLOAD, *UNINFORMED_CATEGORIES}
-    for (name, site), roster in zip(sites.items(), rosters, strict=True):
-        categories = last_categories.get(name, {})
-        if site.is_suspended or not kept_categories.isdisjoint(categories.values()):
-            for finding in compress(findings, roster.tolist()):
-                if site.is_suspended:
-                    counts_by_finding[finding][SUSPENDED] += 1
-                elif (category := categories.get(finding, ELIGIBLE)) in kept_categories:
-                    counts_by_finding[finding][category] += 1
-    reports = []
-    for finding, size, budget in zip(findings, rosters.sum(axis=0).tolist(), budgets, strict=True):
-        counts = counts_by_finding[finding]
-        counts += Counter({ELIGIBLE: size - counts.total()})
-        counts[NOT_APPROVED] = len(sites) - size
-        reports.append(describe_finding(finding, None, counts, budget, round_))
-    return reports
+    codes = last_categories.select_cells(list(sites), findings).codes
+    codes[~match_categories(codes, (NO_UPLOAD, *UNINFORMED_CATEGORIES))] = CATEGORY_CODES[ELIGIBLE]
+    is_suspended = np.array([site.is_suspended for site in sites.values()], np.bool_)
+    codes[is_suspended] = CATEGORY_CODES[SUSPENDED]
+    codes[~rosters] = CATEGORY_CODES[NOT_APPROVED]
+    return [
+        describe_finding(finding, None, counts, budget, round_)
+        for finding, counts, budget in zip(findings, count_categories(codes), budgets, strict=True)
+    ]
 
 
 def refine_categories(
-    snapshot: Snapshot,
-    round_number: int,
-    categories: Mapping[str, Sequence[str]],
-    rule_categories: Mapping[int, Sequence[str]],
-) -> dict[str, list[str]]:
-    """Return the categories that explain gaps: by what a remedy could still get from each site.
-
-    `rule_categories` has the combining rule's for each uploader, by site index.
-    """
-    sites, refined = snapshot.get_all(records.SITES), dict[str, list[str]]()
-    for name, row in categories.items():
-        site, refined[name] = sites[name], list(row)
-        if NO_UPLOAD not in row and SUSPENDED not in row:
-            continue
-        rule_row = rule_categories.get(site.index)
-        has_left = site.is_revoked or not site.is_enrolled_in(round_number + 1)
-        for index, category in enumerate(row):
-            if category in (NO_UPLOAD, SUSPENDED) and has_left:
-                refined[name][index] = NOT_APPROVED
-            elif category == SUSPENDED and (rule_row is None or rule_row[index] == ABSTAINED):
-                refined[name][index] = SUSPENDED_WITHOUT_VOTES
-    return refined
+    snapshot: Snapshot, round_number: int, categories: RoundCategories
+) -> CategoryCodes:
+    """Return the categories that explain gaps: by what a remedy could still get from each site."""
+    table, all_sites = categories.table, snapshot.get_all(records.SITES)
+    sites = (all_sites[name] for name in table.site_names)
+    has_left = [site.is_revoked or not site.is_enrolled_in(round_number + 1) for site in sites]
+    codes = table.codes.copy()
+    is_absent = match_categories(codes, (NO_UPLOAD, SUSPENDED))
+    codes[is_absent & np.array(has_left, np.bool_)[:, None]] = CATEGORY_CODES[NOT_APPROVED]
+    is_suspended = codes == CATEGORY_CODES[SUSPENDED]
+    codes[is_suspended & ~categories.has_votes] = CATEGORY_CODES[SUSPENDED_WITHOUT_VOTES]
+    return codes
 
 
 def describe_published_findings(
@@ -185,26 +174,20 @@ def describe_published_findings(
     findings: Sequence[str],
     manifest: Manifest,
     closure: Closure,
-    categories: dict[str, list[str]],
-    scored_sets: Mapping[str, ScoredSet],
+    codes: CategoryCodes,
+    rows_by_scored_set: Mapping[ScoredSet, list[int]],
 ) -> list[FindingReport]:
     """`findings` are the round's. After a retraction, `manifest` may have a later proxy set.
 
-    `scored_sets` has the sites with an upload, by name.
+    `rows_by_scored_set` has the rows of `codes` [site, finding] whose sites uploaded.
     """
     reports = []
-    outdated_sets = {
-        name: scored
-        for name, scored in scored_sets.items()
-        if scored.image_share < 1 or scored.findings != findings
-    }
-    for index, finding in enumerate(findings):
-        counts = Counter(map(itemgetter(index), categories.values()))
-        outdated_counts = Counter(
-            categories[name][index]
-            for name, accepted in outdated_sets.items()
-            if accepted.explains_abstentions(finding, categories[name][index])
-        )
+    counts_by_set = {s: count_categories(codes[rows]) for s, rows in rows_by_scored_set.items()}
+    for index, (finding, counts) in enumerate(zip(findings, count_categories(codes), strict=True)):
+        outdated_counts = Counter[str]()
+        for scored, set_counts in counts_by_set.items():
+            for category, count in set_counts[index].items():
+                outdated_counts[category] += count * scored.explains_abstentions(finding, category)
         outdated_count = outdated_counts.total()
         coverage = manifest.coverage[manifest.findings.index(finding)]
         budget = closure.fault_budgets[index]

@@ -27,16 +27,16 @@ from petrel.metadata.teachers.history import list_alerts
 from petrel.metadata.teachers.incidents import list_resume_blockers
 from petrel.protocol.errors import ApiError, NotFoundError
 from petrel.protocol.operator.fields import Ordinal
-from petrel.protocol.operator.history import SiteHistories
 from petrel.protocol.operator.rounds import RoundForecast, RoundReport
 from petrel.protocol.operator.sites import SiteCategories
 from petrel.protocol.operator.status import ClusterStatus
 from petrel.protocol.tasks import add_task_option
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import read_sparse_findings
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import NodeConfig
 from petrel.server.history.round_details import RoundDetailsReader
-from petrel.server.history.sites import SiteRecorder
+from petrel.server.history.sites import SiteRecorder, StoredHistories
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
@@ -48,6 +48,7 @@ from petrel.server.http.operator.problems.collusion_scans import find_scan_probl
 from petrel.server.http.operator.problems.retractions import find_retraction_problems
 from petrel.server.http.operator.problems.tasks import find_other_task_problems
 from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.http.responses import encode_items
 from petrel.server.http.round_delays import describe_sparse_uploads, find_remedy
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
@@ -78,14 +79,14 @@ class StatusHandlers:
         await self.store.read_snapshot()
         nodes = await self.node_reporter.collect_reports(self.store.task)
         publication = await self.publications.read_latest()
-        histories = SiteHistories(None, [])
+        histories = StoredHistories(None, [])
         with suppress(ApiError):  # A history that cannot be read must not hide the status.
             histories = await self.site_recorder.read_histories(self.store.snapshot)
         snapshot = self.store.snapshot
         now = self.get_time()
         newest = get_newest_round(snapshot)
         backlog = list_backlog(snapshot)
-        enrolment = self.enrolments.describe_enrolment(snapshot, publication, histories)
+        enrolment = await self.enrolments.describe_enrolment(snapshot, publication, histories)
         findings = enrolment.findings
         if publication:
             findings = reports.append_added_findings(
@@ -127,7 +128,9 @@ class StatusHandlers:
             *find_backup_problems(snapshot, now),
             *find_other_task_problems(snapshot, now),
         ]
-        problems = list_problems(status, enrolment, oldest_close_time, other_problems)
+        problems = await run_on_cpu(
+            list_problems, status, enrolment, oldest_close_time, other_problems
+        )
         return replace(status, problems=problems)
 
     @operator_route("GET", "rounds/{round}")
@@ -177,11 +180,11 @@ class StatusHandlers:
         """Whether each site's votes on each finding counted in the latest version."""
         await self.store.read_snapshot()
         if publication := await self.publications.read_latest():
-            return SiteCategories(
-                publication.manifest.round,
-                [f.finding for f in publication.findings],
-                publication.sites,
+            table = publication.categories
+            rows = dict(
+                zip(table.site_names, await encode_items(table.iterate_rows()), strict=True)
             )
+            return SiteCategories(publication.manifest.round, list(table.findings), rows)
         return SiteCategories(None, self.proxy_sets.get_current_set().findings, {})
 
     async def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:

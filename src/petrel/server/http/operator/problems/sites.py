@@ -2,7 +2,6 @@
 
 import shlex
 from collections.abc import Iterator, Sequence
-from itertools import chain
 
 from petrel.protocol.operator.problems import ClusterProblem
 from petrel.protocol.operator.status import ClusterStatus
@@ -23,25 +22,25 @@ from petrel.server.publishing.site_categories import (
 
 
 def find_site_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterator[ClusterProblem]:
-    by_category, teacher = enrolment.names_by_category, status.latest_teacher
-    uncorrelated = by_category["uncorrelated"]
+    table, teacher = enrolment.last_categories, status.latest_teacher
+    uncorrelated = table.list_findings("uncorrelated")
     # If the consensus may be wrong, a disagreement with it is no evidence against a site.
     alerted = {alert.finding for alert in status.alerts}
     doubted = [f for f in uncorrelated if f in alerted or (teacher and is_replacement(teacher))]
     yield from _describe_disagreement(enrolment, doubted)
-    ignored = [names for finding, names in uncorrelated.items() if finding not in doubted]
+    ignored = table.list_site_names(["uncorrelated"], {*uncorrelated} - {*doubted})
     explained = {each.finding for each in status.findings if each.gap_reason == "sparse_votes"}
-    sparse = {f: names for f, names in by_category[SPARSE].items() if f not in explained}
-    if names := sorted({*chain(*sparse.values())}):
+    sparse = [finding for finding in table.list_findings(SPARSE) if finding not in explained]
+    if names := sorted(table.list_site_names([SPARSE], sparse)):
         yield ClusterProblem(
             "sparse_sites",
             "notice",
             f"Too few images are scored by {format_count(len(names), 'site')}",
-            [format_names(names), f"{format_names([*sparse])}: {SPARSE_CAUSE}"],
+            [format_names(names), f"{format_names(sparse)}: {SPARSE_CAUSE}"],
             "Their receipts say so. Ask them to score more images, if the finding applies to more.",
             [_format_command("petrel site categories", names)],
         )
-    if names := sorted({*chain(*ignored, *by_category["constant"].values())}):
+    if names := sorted({*ignored, *table.list_site_names(["constant"], table.findings)}):
         yield ClusterProblem(
             "ignored_sites",
             "notice",
@@ -71,13 +70,10 @@ def find_site_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterator[
 
 
 def _describe_disagreement(enrolment: Enrolment, findings: list[str]) -> Iterator[ClusterProblem]:
-    by_category, details = enrolment.names_by_category, []
+    table, details = enrolment.last_categories, []
     for finding in findings:
-        counted = [
-            name for each in COUNTED_CATEGORIES for name in by_category[each].get(finding, ())
-        ]
-        ignored = by_category["uncorrelated"][finding]
-        if counted:
+        if counted := table.list_site_names(COUNTED_CATEGORIES, [finding]):
+            ignored = table.list_site_names(["uncorrelated"], [finding])
             details.append(
                 f"{finding}: the labels came from {format_count(len(counted), 'site')} "
                 f"({format_names(counted)}), against {len(ignored)} whose votes were ignored "

@@ -52,7 +52,8 @@ def find_teacher_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterat
         yield _describe_retraction(retraction, teacher.version)
     blocked_names = {finding.finding for finding in blocked}
     gaps = [f for f in status.findings if f.gap_reason and f.finding not in blocked_names]
-    gaps = [_update_gap(gap, enrolment) for gap in gaps]
+    resumed = enrolment.last_categories.list_findings(SUSPENDED)
+    gaps = [_update_gap(gap, enrolment, gap.finding in resumed) for gap in gaps]
     withheld = [f for f in gaps if f.gap_reason and not f.coverage]
     partial = [f for f in gaps if f.gap_reason and f.coverage]
     suffix = f"in version {teacher.version}"
@@ -68,9 +69,8 @@ def find_teacher_problems(status: ClusterStatus, enrolment: Enrolment) -> Iterat
         )
 
 
-def _update_gap(gap: FindingReport, enrolment: Enrolment) -> FindingReport:
+def _update_gap(gap: FindingReport, enrolment: Enrolment, has_resumed_sites: bool) -> FindingReport:
     """Replace a cause that the operator has removed by the one that remains, if any."""
-    has_resumed_sites = gap.finding in enrolment.names_by_category[SUSPENDED]
     predicted = next((each for each in enrolment.findings if each.finding == gap.finding), gap)
     has_new_roster = predicted.roster_size != gap.roster_size
     is_outdated = (
