@@ -19,6 +19,7 @@ from petrel.protocol.errors import (
 )
 from petrel.protocol.vote_formats import VOTE_FORMATS
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.publishing.limited_groups import unseal_groups
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
@@ -136,4 +137,7 @@ async def read_statistics_blob(
     number: int, sha256: str, blobs: ReplicatedBlobs, keyring: Keyring
 ) -> SiteStatistics:
     encrypted = await blobs.read_range(BlobName("statistics", number, sha256))
-    return SiteStatistics.from_bytes(keyring.unseal(get_statistics_purpose(number), encrypted))
+    content = await run_on_cpu(
+        keyring.unseal, get_statistics_purpose(number), memoryview(encrypted)
+    )
+    return await run_on_cpu(SiteStatistics.from_bytes, content)

@@ -210,9 +210,10 @@ class Publisher:
         Without a parent, that is normally every candidate, so their scan starts during the check.
         """
         inputs, round_ = workspace.closed.inputs, workspace.closed.round
-        is_candidate = select_candidate_cells(inputs, statistics, least_released)
+        is_candidate = await run_on_cpu(select_candidate_cells, inputs, statistics, least_released)
         candidates = frozenset(np.flatnonzero(is_candidate.any(axis=0)).tolist())
-        candidates &= get_max_limited_counts(inputs, statistics).keys() if candidates else set()
+        if candidates:
+            candidates &= (await run_on_cpu(get_max_limited_counts, inputs, statistics)).keys()
 
         async def scan_findings(
             findings: frozenset[int],

@@ -223,7 +223,9 @@ class ScanWorker:
             statistics = await read_statistics_blob(number, key.statistics_sha256, *sources)
         secret, inputs = self._keyring.get_secret(number), workspace.closed.inputs
         geometry = workspace.plan.geometry
-        return plan_scans(secret, inputs, statistics, geometry.vote_format, geometry.image_count)
+        return await run_on_cpu(
+            plan_scans, secret, inputs, statistics, geometry.vote_format, geometry.image_count
+        )
 
     async def _start_selection(self, job: SelectionJob) -> ScanProgress:
         """Each model comes from the node that fitted it, so no node sends all to every other."""
