@@ -117,6 +117,58 @@ async def test_loaded_node_awaits_a_peer_that_other_nodes_hear(
         assert await detector.exchange_status(None, lambda: -math.inf) == "status"
 
 
+@pytest.mark.parametrize(
+    ("lag_seconds", "max_congestion_seconds", "is_failed"),
+    [
+        pytest.param(TIMEOUT_SECONDS, math.inf, False, id="starved"),
+        pytest.param(0, math.inf, True, id="paused"),
+        pytest.param(TIMEOUT_SECONDS, -1, True, id="starved-and-hung"),
+    ],
+)
+async def test_timeout_grows_with_the_lag_of_an_event_loop(
+    monkeypatch, lag_seconds, max_congestion_seconds, is_failed
+):
+    monkeypatch.setattr(failure_detector, "MAX_CONGESTION_SECONDS", max_congestion_seconds)
+    call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
+    detector, _ = create_detector(call_peer, TcpInfo(acknowledged_byte_count=150), math.inf)
+    detector._get_loop_lag_seconds = lambda _: lag_seconds
+    with pytest.raises(SilentPeerError) if is_failed else nullcontext():
+        assert await detector.exchange_status(None, lambda: -math.inf) == "status"
+
+
+@pytest.mark.parametrize("is_heard_during_query", [False, True])
+@pytest.mark.parametrize(("byte_count", "is_failed"), [(150, False), (100, True)])
+async def test_peer_that_sends_statuses_is_awaited_unless_the_link_drops_the_request(
+    monkeypatch, byte_count, is_failed, is_heard_during_query
+):
+    monkeypatch.setattr(failure_detector, "MAX_LATENESS_SECONDS", math.inf)
+    call_peer = AsyncMock(side_effect=[PeerTimeoutError("late"), "status"])
+    detector, _ = create_detector(call_peer, TcpInfo(acknowledged_byte_count=byte_count), math.inf)
+    detector._has_fragment_connection = query = AsyncMock(return_value=False)
+
+    def get_contact_time():
+        return math.inf if query.called or not is_heard_during_query else -math.inf
+
+    with pytest.raises(SilentPeerError) if is_failed else nullcontext():
+        assert await detector.exchange_status(None, get_contact_time) == "status"
+
+
+def test_peers_learn_of_a_repeated_lag_but_not_of_one_pause(tmp_path):
+    addresses = plan_addresses(["localhost"] * 3, 7000)
+    certificates = create_peer_certificates(tmp_path)
+    observer, starved = (create_peers(index, addresses, certificates) for index in range(2))
+    starved._record_status(create_status(1))
+
+    def report_lag(due_at, now):
+        starved._loop_lag.record_timer(due_at, now)
+        observer._record_status(starved._create_own_status())
+        return observer.get_loop_lag_seconds(1)
+
+    assert [report_lag(100, 100), report_lag(101, 105), report_lag(106, 108)] == [0, 0, 2]
+    assert (observer.get_loop_lag_seconds(2), starved.get_loop_lag_seconds(2)) == (0, 2)
+    assert report_lag(130, 130) == 0
+
+
 def test_relayed_contact_is_dated_by_its_sender_however_late_it_arrives(tmp_path, monkeypatch):
     monkeypatch.setattr(peers, "time", clock := Mock())
     addresses = plan_addresses(["localhost"] * 3, 7000)

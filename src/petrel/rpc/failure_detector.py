@@ -10,6 +10,9 @@ also makes a peer's event loop late, which is no failure while its byte workers 
 
 While this node's own link is loaded, that link is the likeliest cause of lost packets. They then
 do not count, and neither does a status timeout while other nodes still hear from the peer.
+
+A node that lacks CPU time is late in all its processes. Each status therefore carries the lag of
+its sender's event loop, and the timeout grows with the lag of either node.
 """
 
 import asyncio
@@ -38,6 +41,8 @@ MAX_REPLY_AGE_SECONDS = 1.5
 """At a status timeout, so the reply is younger than the request."""
 MAX_LATENESS_SECONDS = 5.0
 """After this time, a main process counts as hung even if its byte workers reply."""
+LAG_FACTOR = 4
+"""A reply takes two iterations of the peer's loop, and its next lag may be twice its recent one."""
 CHECK_INTERVAL_SECONDS = 0.1
 LATE_REPLY_SECONDS = 0.02
 BULK_PROBE_INTERVAL_SECONDS = 2.0
@@ -65,6 +70,7 @@ class FailureDetector:
         bulk: Connection,
         is_link_loaded: Callable[[], bool] = lambda: False,
         get_relayed_contact_time: Callable[[int], float] = lambda _: -math.inf,
+        get_loop_lag_seconds: Callable[[int], float] = lambda _: 0,
     ) -> None:
         self.has_lost_packets = False
         """Whether retransmission timeouts, which no load on a process causes, ended the link."""
@@ -73,6 +79,7 @@ class FailureDetector:
         self._has_fragment_connection = has_fragment_connection
         self._is_link_loaded = is_link_loaded
         self._get_relayed_contact_time = get_relayed_contact_time
+        self._get_loop_lag_seconds = get_loop_lag_seconds
         self._control = control
         self._bulk = bulk
         self._bulk_probe: asyncio.Task[None] | None = None
@@ -108,7 +115,8 @@ class FailureDetector:
                 started_at, offset = time.monotonic(), self._control.sent_byte_count
                 with suppress(PeerTimeoutError):
                     return await self._transport.call(self._node_index, EXCHANGE_STATUS, own_status)
-                if not await self._is_peer_delayed(offset, time.monotonic() - first_started_at):
+                silent_seconds = time.monotonic() - first_started_at
+                if not await self._is_peer_delayed(offset, silent_seconds, get_last_contact_time):
                     await self._require_traffic(self._control, started_at)
         finally:
             for check in checks:
@@ -134,26 +142,39 @@ class FailureDetector:
             self.has_lost_packets = True
             self._control.close()
 
-    async def _is_peer_delayed(self, offset: int, silent_seconds: float) -> bool:
-        """Return whether other nodes or the fragment connections explain a status timeout.
+    async def _is_peer_delayed(
+        self, offset: int, silent_seconds: float, get_last_contact_time: Callable[[], float]
+    ) -> bool:
+        """Return whether a lag, a status or the fragment connections explain a status timeout.
 
         The kernel of a paused peer would have acknowledged the request at byte `offset`, and its
-        workers would not reply.
+        processes would send nothing.
         """
         is_in_flight = self._control.read_tcp_info().acknowledged_byte_count <= offset
-        may_be_congested = is_in_flight and silent_seconds < MAX_CONGESTION_SECONDS
+        is_bounded = silent_seconds < MAX_CONGESTION_SECONDS
+        may_be_congested = is_in_flight and is_bounded
         may_be_late = silent_seconds < MAX_LATENESS_SECONDS
-        if silent_seconds < MAX_CONGESTION_SECONDS and self._is_link_loaded():
-            heard_at = self._get_relayed_contact_time(self._node_index)
-            if time.monotonic() - heard_at < MAX_REPLY_AGE_SECONDS:
+
+        def is_explained() -> bool:
+            if silent_seconds < LAG_FACTOR * self._get_loop_lag_seconds(self._node_index):
                 return True
-        return (may_be_congested or may_be_late) and await self._has_fragment_connection(
+            heard_at = self._get_relayed_contact_time(self._node_index)
+            if not is_in_flight:  # The link works, so the peer's own requests count too.
+                heard_at = max(heard_at, get_last_contact_time())
+            is_heard = time.monotonic() - heard_at < MAX_REPLY_AGE_SECONDS
+            return is_heard and (self._is_link_loaded() or (may_be_late and not is_in_flight))
+
+        if is_bounded and is_explained():
+            return True
+        has_traffic = (may_be_congested or may_be_late) and await self._has_fragment_connection(
             self._node_index,
             lambda info: (
                 (may_be_congested and info.ack_age_seconds < MAX_ACK_AGE_SECONDS)
                 or (may_be_late and info.data_age_seconds < MAX_REPLY_AGE_SECONDS)
             ),
         )
+        # A node that has stalled read the statuses that waited only during that query.
+        return has_traffic or (is_bounded and is_explained())
 
     def probe_bulk_connection_if_due(self) -> None:
         """Close the bulk connection if it stalls while the other one still answers."""

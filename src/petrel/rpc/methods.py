@@ -87,6 +87,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     """The `sent_at` of the last status of each peer."""
     upload_queue_seconds: float = 0
     """The estimated wait of a new upload for its admission."""
+    loop_lag_seconds: float = 0
+    """The recent lateness of the node's event loop."""
 
     @property
     def is_slow(self) -> bool:

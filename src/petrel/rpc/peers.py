@@ -24,6 +24,7 @@ from petrel.rpc.failure_detector import (
     FailureDetector,
     SilentPeerError,
 )
+from petrel.rpc.loop_lag import LoopLag
 from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
     EXCHANGE_STATUS,
@@ -69,6 +70,7 @@ class Peers(PeerTransport):
         self._clock_offsets: dict[int, float] = {}
         """From each peer's clock to this node's, as its least delayed recent status shows."""
         self._links = LinkMeter()
+        self._loop_lag = LoopLag()
         self._subscribers: set[asyncio.Event] = set()
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
         self._exchange_requests = defaultdict[int, asyncio.Event](asyncio.Event)
@@ -217,7 +219,9 @@ class Peers(PeerTransport):
             if self._record_status(get_status()) or self._interval_seconds < previous_seconds:
                 for event in self._exchange_requests.values():
                     event.set()
+            due_at = time.monotonic() + SAMPLE_INTERVAL_SECONDS
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            self._loop_lag.record_timer(due_at, time.monotonic())
 
     async def _monitor_nodes(self) -> None:
         """Run one monitor for each other node of the current list."""
@@ -262,6 +266,7 @@ class Peers(PeerTransport):
                         bulk,
                         lambda: self.is_link_loaded,
                         self.get_relayed_contact_time,
+                        self.get_loop_lag_seconds,
                     )
                     reason = await self._exchange_statuses(node_index, detector)
             except SilentPeerError:
@@ -362,7 +367,17 @@ class Peers(PeerTransport):
     def _create_own_status(self) -> NodeStatus:
         times = {i: status.sent_at for i, status in self.statuses.items() if i != self.node_index}
         own = self.statuses[self.node_index]
-        return replace(own, sent_at=time.monotonic(), peer_sent_times=times)
+        return replace(
+            own,
+            sent_at=time.monotonic(),
+            peer_sent_times=times,
+            loop_lag_seconds=self._loop_lag.get_seconds(),
+        )
+
+    def get_loop_lag_seconds(self, node_index: int) -> float:
+        """Return the lag of that node's event loop or of this one's, whichever is larger."""
+        status = self.statuses.get(node_index)
+        return max(self._loop_lag.get_seconds(), status.loop_lag_seconds if status else 0)
 
     def get_relayed_contact_time(self, node_index: int) -> float:
         """Return when the node last sent a status that reached a third node, on this node's clock.
