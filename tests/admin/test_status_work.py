@@ -7,11 +7,11 @@ from tests.admin import operator_support as support
 
 SITE_COUNT, UPLOAD_COUNT, SHAPE = 600, 4, (64, 96)
 LINE_COUNTER = """
-import mmap, sys
+import mmap, os, sys
 
 if "node" in sys.orig_argv:
     with open({path!r}, "r+b") as file:
-        counter = memoryview(mmap.mmap(file.fileno(), 8)).cast("q")
+        counter = memoryview(mmap.mmap(file.fileno(), 16)).cast("q")
 
     def count_line(frame, event, argument):
         counter[0] += 1
@@ -19,16 +19,18 @@ if "node" in sys.orig_argv:
 
     def trace_call(frame, event, argument):
         path = frame.f_code.co_filename
+        counter[1] += frame.f_code.co_qualname == "SiteStatistics.from_bytes"
         is_counted = "/operator/" in path or "/history/sites" in path or "categor" in path
         return count_line if is_counted else None
 
     sys.settrace(trace_call)
+    os.register_at_fork(after_in_child=lambda: sys.settrace(None))
 """
-"""It traces only the main thread."""
+"""It traces only the main thread of the main process."""
 
 
 def test_reports_and_histories_take_fewer_steps_than_there_are_cells(tmp_path, monkeypatch):
-    counter = np.memmap(counter_path := tmp_path / "counter", np.int64, "w+", shape=1)
+    counter = np.memmap(counter_path := tmp_path / "counter", np.int64, "w+", shape=2)
     (tmp_path / "sitecustomize.py").write_text(LINE_COUNTER.format(path=str(counter_path)))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     settings = support.SMALL_NETWORK_SETTINGS | {"round.min_uploads": UPLOAD_COUNT}
@@ -51,3 +53,4 @@ def test_reports_and_histories_take_fewer_steps_than_there_are_cells(tmp_path, m
         assert categories["absent-0"] == ["not_approved"] + ["no_upload"] * len(roster)
 
         assert 0 < counter[0] - initial_count < SITE_COUNT * SHAPE[1] / 2
+        assert counter[1] == 0
