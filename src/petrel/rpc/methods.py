@@ -51,8 +51,6 @@ class CpuSupply(NamedTuple):
     available_cores: float = 0
     pool_id: int = 0
     core_count: int = 0
-    mean_cores: float = 0
-    """The moving average of `available_cores`."""
 
 
 class NodeStatus(Struct, frozen=True, array_like=True):
