@@ -6,7 +6,6 @@ The table can have five million cells, so no function here takes a Python step f
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import compress
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -73,12 +72,13 @@ class CategoryTable:
     def list_findings(self, category: str) -> list[str]:
         """Return those on which some site has `category`."""
         has_category = (self.codes == CATEGORY_CODES[category]).any(axis=0)
-        return [self.findings[column] for column in np.flatnonzero(has_category)]
+        return [self.findings[column] for column in np.flatnonzero(has_category).tolist()]
 
     def list_site_names(self, categories: Iterable[str], findings: Collection[str]) -> list[str]:
         """Return the sites that have one of `categories` on some of `findings`."""
         codes = self.codes.take(_find_indices(self.findings, findings), axis=1)
-        return list(compress(self.site_names, match_categories(codes, categories).any(axis=1)))
+        rows = np.flatnonzero(match_categories(codes, categories).any(axis=1))
+        return [self.site_names[row] for row in rows.tolist()]
 
 
 class RoundCategories(NamedTuple):
