@@ -30,9 +30,9 @@ We first expected the quantiles of scattered votes to leave enough margin. But t
 
 ## Cost, and what remains
 
-The table is per class, so a few images with sparse votes also withhold correct rows of split one-hot votes. Colluders can probably cause that with soft votes; we did not measure it. If the sample has no such image, a rare one still gets its wrong label. An expected-to-fail test shows that.
+The table is per class, so a few images with sparse votes also withhold correct rows of split one-hot votes. Colluders can probably cause that with soft votes; we did not measure it. If the sample has no such image, a rare one still gets its wrong label.
 
-On a real cluster, the tester's honest network still had 3 to 6 wrong labels among 1,490 trusted positives, against 61 before this fix and 0 before the shifted windows. Noise takes some centers above all sampled votes, where the table has no limit. A [margin of 7 codes](../experiments/raised-label-center-margin.patch) on the centers gave 0, and trusted 66% of the rows instead of 77%. But it trusts only 8.5% of the rows in the test with colluders and hard votes, which requires 10%, so it is not applied. A margin of 14 codes cost more, and one only for images with two values left a wrong label and failed that test too.
+On a real cluster, the tester's honest network still had 3 to 6 wrong labels among 1,490 trusted positives, against 61 before this fix and 0 before the shifted windows. Noise takes some centers above all sampled votes, where the table has no limit. A margin of 7 codes on the centers gave 0, and trusted 66% of the rows instead of 77%. But it trusts only 8.5% of the rows in the test with colluders and hard votes, which requires 10%, so it was not applied. A margin of 14 codes cost more, and one only for images with two values left a wrong label and failed that test too. A [later fix](split-votes-get-labels-near-1.md) has the margin without that cost.
 
 ## Test
 

@@ -1,5 +1,7 @@
 """Classes whose sites send one-hot or smoothed labels instead of probabilities."""
 
+from functools import cache
+
 import msgspec
 import numpy as np
 import pytest
@@ -8,7 +10,7 @@ from hypothesis import strategies as st
 from scipy.special import softmax
 
 from petrel.aggregation import Aggregator, choose_network_settings
-from petrel.aggregation.distributions import project_state
+from petrel.aggregation.distributions import MAX_CHANGE_CODE, project_state
 from petrel.aggregation.hard_votes import MAX_LOW_CODE, detect_hard_votes
 from petrel.aggregation.state import estimate_state, get_cell_codes, get_teacher_codes
 from petrel.aggregation.statistics import FindingParameters
@@ -28,6 +30,7 @@ from tests.aggregation.test_release import (
     check_rounds_against_reference,
     check_sensitivity,
 )
+from tests.expected_failures import expect_failure
 
 SITE_COUNT, FAULTY_COUNT, IMAGE_COUNT = 60, 9, 1000
 
@@ -87,7 +90,7 @@ def test_faulty_sites_cannot_make_probabilities_count_as_hard_votes(margin, scat
     assert not detect_hard_votes(codes, FAULTY_COUNT)
 
 
-def test_projection_raises_no_low_class_and_is_idempotent():
+def test_projection_raises_no_low_class_above_0_04_and_is_idempotent():
     findings = [FindingParameters(has_hard_votes=True)] * 4
     state = project_state(create_random_state(), SETTINGS, findings)
     codes, own_codes = get_teacher_codes(state, True), get_cell_codes(state)
@@ -95,27 +98,31 @@ def test_projection_raises_no_low_class_and_is_idempotent():
 
     assert is_published.mean() > 0.1
     assert np.abs(sum_rows(codes[is_published[:, 0]]) - 1).max() < 0.01
-    assert (codes <= own_codes)[is_published & (own_codes <= MAX_LOW_CODE)].all()
+    is_low = is_published & (own_codes <= MAX_LOW_CODE)
+    assert (codes <= np.maximum(own_codes, MAX_CHANGE_CODE))[is_low].all()
+    is_complete = sum_rows(own_codes) >= 1
+    assert (codes <= own_codes)[is_low & is_complete[:, None]].all()
     for each in (state, estimate_state(get_teacher_codes(state), codes)):
         assert np.array_equal(project_state(each, SETTINGS, findings), each)
 
 
-def create_aggregator(votes):
+def create_aggregator(votes, secret=bytes(32)):
     network_settings = choose_network_settings(len(votes)) | {"label_type": "categorical"}
-    return Aggregator(*votes.shape, settings=network_settings, secret=bytes(32))
+    return Aggregator(*votes.shape, settings=network_settings, secret=secret)
 
 
-def test_class_whose_votes_are_at_most_one_half_gets_no_label_near_1():
+@pytest.mark.parametrize(("class_count", "min_share"), [(5, 0.75), (6, 0.9), (10, 0.9)])
+def test_class_whose_votes_are_at_most_one_half_gets_no_label_near_1(class_count, min_share):
     generator = np.random.default_rng(0)
     has_two_classes = np.arange(IMAGE_COUNT)[:, None] < IMAGE_COUNT // 10
-    logits = generator.normal(0, np.where(has_two_classes, 1, 3), (IMAGE_COUNT, 10))
+    logits = generator.normal(0, np.where(has_two_classes, 1, 3), (IMAGE_COUNT, class_count))
     scores = logits + generator.gumbel(size=(SITE_COUNT, *logits.shape))
     class_counts = 1 + has_two_classes
     votes = ((-scores).argsort().argsort() < class_counts) / class_counts
 
     for labels in combine_classes(votes):
-        assert count_wrong_labels(labels, votes) <= 0.01 * (labels > 0.5).sum()
-        assert np.isfinite(labels).mean() > 0.6
+        assert count_wrong_labels(labels, votes) == 0
+        assert np.isfinite(labels).mean() > min_share
 
 
 @pytest.mark.parametrize("one_hot_share", [0.5, 0.7])
@@ -134,29 +141,49 @@ def test_colluders_cannot_raise_a_class_far_above_honest_votes_of_one_half(one_h
     votes[:FAULTY_COUNT] = np.eye(10)[targets]
 
     for labels in combine_classes(votes):
-        assert count_wrong_labels(labels, honest_votes) <= 0.01 * (labels > 0.5).sum()
-        assert np.isfinite(labels).mean() > 0.1
+        assert count_wrong_labels(labels, honest_votes) == 0
+        assert np.isfinite(labels).mean() > 0.35
 
 
-@pytest.mark.parametrize(("deviation", "min_trusted_share"), [(0.15, 0.5), (0.7, 0.1)])
-def test_colluders_cannot_keep_an_old_class_trusted(deviation, min_trusted_share):
-    """The honest sites change their grades of 50 images; 6 of 40 sites keep the old plurality."""
+@cache
+def combine_changed_grades(deviation, secret_byte):
+    """Return the wrong labels of each of 12 versions, and the trusted share of the last.
+
+    The honest sites change their grades of 50 images; 6 of 40 sites keep the old plurality.
+    """
     generator = np.random.default_rng(0)
     grades = generator.normal(generator.uniform(0, 4, IMAGE_COUNT), deviation, (40, IMAGE_COUNT))
     votes = np.eye(5)[np.rint(grades).clip(0, 4).astype(int)]
-    aggregator = create_aggregator(votes)
+    aggregator = create_aggregator(votes, bytes([secret_byte]) * 32)
     for _ in range(3):
         aggregator.combine_round(dict(enumerate(votes)))
     votes[:6, :50] = np.eye(5)[votes[:, :50].mean(axis=0).argmax(axis=1)]
     votes[6:, :50] = np.roll(votes[6:, :50], 2, axis=2)
 
     versions = [aggregator.combine_round(dict(enumerate(votes)))[:50] for _ in range(12)]
+    wrong_counts = [count_wrong_labels(labels, votes[6:, :50]) for labels in versions]
+    return wrong_counts, np.isfinite(versions[-1]).mean()
 
-    assert max(count_wrong_labels(labels, votes[6:, :50]) for labels in versions[3:]) <= 1
-    assert np.isfinite(versions[-1]).mean() > min_trusted_share
+
+@pytest.mark.parametrize(("deviation", "min_trusted_share"), [(0.15, 0.5), (0.7, 0.1)])
+def test_colluders_cannot_keep_an_old_class_trusted(deviation, min_trusted_share):
+    """The secret selects the downweighted sites, which changes the result of a single network."""
+    results = [combine_changed_grades(deviation, secret_byte) for secret_byte in range(8)]
+    wrong_counts, trusted_shares = map(np.array, zip(*results, strict=True))
+
+    assert wrong_counts[:, 3:].mean() <= 1
+    assert wrong_counts.mean() <= 1.25
+    assert trusted_shares.min() > min_trusted_share
 
 
-@pytest.mark.xfail(strict=True, reason="The sample has no image with the same votes")
+@expect_failure("downweighted honest sites let colluders hold a center just above 0.3")
+@pytest.mark.parametrize("deviation", [0.15, 0.7])
+def test_no_secret_keeps_two_labels_of_an_old_class_trusted(deviation):
+    for secret_byte in range(8):
+        wrong_counts, _ = combine_changed_grades(deviation, secret_byte)
+        assert max(wrong_counts[3:]) <= 1
+
+
 def test_rare_images_with_votes_of_at_most_one_half_get_no_label_near_1():
     generator = np.random.default_rng(0)
     grades = generator.normal(generator.uniform(0, 9, IMAGE_COUNT), 0.7, (SITE_COUNT, IMAGE_COUNT))
@@ -166,6 +193,29 @@ def test_rare_images_with_votes_of_at_most_one_half_get_no_label_near_1():
         votes[:, image] = ((-scores).argsort().argsort() < 2) / 2
 
     assert count_wrong_labels(next(combine_classes(votes)), votes) == 0
+
+
+def combine_rare_split_votes(class_count):
+    """Return the labels and the votes; on 5 images, most sites give 0.5 to one class."""
+    generator = np.random.default_rng(0)
+    scores = generator.normal(0, 3, (IMAGE_COUNT, class_count))
+    scores[:5] = 3 * np.eye(class_count)[np.arange(5) % class_count]
+    scores = scores + generator.gumbel(size=(SITE_COUNT, *scores.shape))
+    class_counts = 1 + (np.arange(IMAGE_COUNT)[:, None] < 5)
+    votes = ((-scores).argsort().argsort() < class_counts) / class_counts
+    return next(combine_classes(votes)), votes
+
+
+@pytest.mark.parametrize("class_count", [5, 6, 10])
+def test_rare_images_with_a_majority_of_split_votes_get_no_label_near_1(class_count):
+    labels, _ = combine_rare_split_votes(class_count)
+
+    assert not (labels[:5] > 0.87).any()
+
+
+@expect_failure("four classes take only 0.16, and the sample has no image with the same votes")
+def test_rare_images_with_split_votes_on_five_classes_get_no_wrong_label():
+    assert count_wrong_labels(*combine_rare_split_votes(5)) == 0
 
 
 def test_finding_without_hard_votes_has_no_field_that_could_change_a_noise_key():

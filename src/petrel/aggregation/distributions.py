@@ -35,6 +35,8 @@ SPREAD_QUANTILE = 1 / 4
 MIN_ROW_SUM = 0.99
 MAX_EXCESS_CODES = 20
 """1.4 logits: how far the projection may raise a label above the votes of the sampled images."""
+CENTER_MARGIN_CODES = 14
+"""How far the noise takes a center above all of its votes. With 7, some exceeded every limit."""
 IMAGES_PER_OUTLIER = 100
 MAX_TIE_CODES, MIN_BIMODAL_GAPS = 7, (42, 98)
 """In codes. Votes are bimodal if a quartile is the second gap from the median, or the first gap if
@@ -61,12 +63,12 @@ def measure_vote_spread(quantiles: Integers) -> int:
 def measure_max_raised_codes(quantiles: Integers, has_hard_votes: bool) -> bytes:
     """Return, for each center code, the highest label that the votes of such a center support.
 
-    `quantiles` is from `compute_vote_quantiles`. An image's center is at most its median, or with
-    `has_hard_votes` its upper quartile. If its votes are bimodal, their spread says nothing about
-    the votes above that center, so the image has a limit: MAX_EXCESS_CODES above its 90th
-    percentile, or above an extrapolation from its quartiles, which faulty sites raise less. The
-    result is the lowest limit of the images that can have the center, except for one in
-    IMAGES_PER_OUTLIER. It is MAX_CODE if there is no such limit.
+    `quantiles` is from `compute_vote_quantiles`. An image's center is at most CENTER_MARGIN_CODES
+    above its median, or with `has_hard_votes` its upper quartile. If its votes are bimodal, their
+    spread says nothing about the votes above that center, so the image has a limit:
+    MAX_EXCESS_CODES above its 90th percentile, or above an extrapolation from its quartiles, which
+    faulty sites raise less. The result is the lowest limit of the images that can have the center,
+    except for one in IMAGES_PER_OUTLIER. It is MAX_CODE if there is no such limit.
     """
     lower, medians, upper, top = quantiles
     short_gaps, long_gaps = np.sort([medians - lower, upper - medians], axis=0)
@@ -74,7 +76,8 @@ def measure_max_raised_codes(quantiles: Integers, has_hard_votes: bool) -> bytes
     is_bimodal = long_gaps >= np.where(has_two_values, *MIN_BIMODAL_GAPS)
     percentiles = np.where(is_bimodal, np.minimum(2 * upper - medians, top), MAX_CODE)
     limits = np.minimum(percentiles + MAX_EXCESS_CODES, MAX_CODE)
-    centers, code_count = upper if has_hard_votes else medians, MAX_CODE + 1
+    centers = np.minimum((upper if has_hard_votes else medians) + CENTER_MARGIN_CODES, MAX_CODE)
+    code_count = MAX_CODE + 1
     histogram = np.bincount(centers * code_count + limits, minlength=code_count**2)
     # [center, limit]: the number of images with at least that center and at most that limit.
     counts = histogram.reshape(code_count, -1)[::-1].cumsum(axis=0)[::-1].cumsum(axis=1)
@@ -88,10 +91,11 @@ def project_state(
     """Give each row of `state` [image, class] its lowest tier, and labels that sum to 1.
 
     A row is withheld if that would take a label far from its center, or above its class's
-    `max_raised_codes`. With hard votes, only the second limits a rise, a low center never rises,
-    and a center with a negative run length withholds its row until its label is near 0. A row is
-    provisional if such a center rises far from below MIN_TRUSTED_SHARE_CODE. The state of a
-    multi-label task is returned unchanged.
+    `max_raised_codes`. With hard votes, only the second limits a rise, a low center takes no part
+    in the shift, and a center with a negative run length withholds its row until its label is near
+    0. A row is provisional if such a center shifts far from below MIN_TRUSTED_SHARE_CODE. Before a
+    label exceeds `max_raised_codes`, or one of split hard votes rises by over MIN_SHIFT_LIMIT, the
+    row's lowest labels rise to MAX_CHANGE_CODE. A multi-label task's state is returned unchanged.
     """
     if not settings.has_classes:
         return state
@@ -100,19 +104,23 @@ def project_state(
     tiers = np.maximum(get_tiers(state).min(axis=1, keepdims=True), Tier.WITHHELD.value)
     codes = get_cell_codes(state)
     is_hard = np.array([bool(finding.has_hard_votes) for finding in findings])
-    max_codes = np.where(is_hard & (codes <= MAX_LOW_CODE), codes, MAX_CODE)
-    projected, probabilities = project_codes(codes, max_codes), _get_probability_table()
+    shifted = project_codes(codes, np.where(is_hard & (codes <= MAX_LOW_CODE), codes, MAX_CODE))
+    max_raised_codes = _get_max_raised_codes(codes, findings)
+    max_codes = np.where(is_hard & (codes < MIN_HIGH_CODE), codes + MIN_SHIFT_LIMIT, MAX_CODE)
+    max_codes = max_raised_codes.clip(codes, max_codes)
+    projected, probabilities = _redistribute_excess(shifted, max_codes), _get_probability_table()
     changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
     max_shifts = [max(finding.vote_spread, MIN_SHIFT_LIMIT) for finding in findings]
     is_distant = np.abs(projected - codes) > max_shifts
     is_distant &= ~is_hard | (codes >= MIN_HIGH_CODE) & (projected < codes)
-    is_distant |= projected > _get_max_raised_codes(codes, findings)
+    is_distant |= projected > max_raised_codes
     is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
-    is_distant |= is_hard & (get_run_lengths(state) < 0) & (projected > MAX_CHANGE_CODE)
+    run_lengths = get_run_lengths(state)
+    is_distant |= is_hard & (run_lengths < 0) & (projected > MAX_CHANGE_CODE)
     is_incomplete = probabilities.take(projected).sum(axis=1) < MIN_ROW_SUM * PROBABILITY_ONE
-    is_uncertain = (
-        is_hard & (codes < MIN_TRUSTED_SHARE_CODE) & (projected - codes > MIN_SHIFT_LIMIT)
-    )
+    is_uncertain = is_hard & (codes < MIN_TRUSTED_SHARE_CODE) & (shifted - codes > MIN_SHIFT_LIMIT)
+    # A run shows that the row's centers lag their votes, so any class may own the excess.
+    is_uncertain |= (run_lengths != 0).any(axis=1, keepdims=True) & (projected < shifted)
     tiers[is_uncertain.any(axis=1) & (tiers[:, 0] == Tier.TRUSTED)] = Tier.PROVISIONAL
     tiers[is_distant.any(axis=1) | is_incomplete] = Tier.WITHHELD
     return replace_labels(state, np.where(tiers > Tier.WITHHELD, projected, codes), tiers)
@@ -145,6 +153,18 @@ def project_codes(codes: Integers, max_codes: Integers | int = MAX_CODE) -> Inte
     # A row that is estimated from published labels must publish them again.
     shifts *= np.abs(compute_excesses(0 * shifts)) > tolerance
     return shift_codes(shifts).T
+
+
+def _redistribute_excess(codes: Integers, max_codes: Integers) -> Integers:
+    """Move the probability above `max_codes` [image, class] to the row's lowest labels.
+
+    Those rise to at most MAX_CHANGE_CODE, and the remainder returns to the labels that had it.
+    """
+    rows, result = np.flatnonzero((codes > max_codes).any(axis=1)), codes.copy()
+    lowered = np.minimum(codes[rows], max_codes[rows])
+    raised = project_codes(lowered, np.maximum(lowered, MAX_CHANGE_CODE))
+    result[rows] = project_codes(raised, np.maximum(raised, codes[rows]))
+    return result
 
 
 def _get_max_raised_codes(codes: Integers, findings: Sequence[FindingParameters]) -> Integers:
