@@ -70,10 +70,9 @@ class ReferenceFinding:
             counts >= self.settings.min_contributors,
         )
         is_first = (has_quorum & ~had_quorum) | (has_contributors & ~was_released)
-        is_uncounted = was_trusted & (missed_counts == 0) & (parent % 4 != TRUSTED)
-        is_stale = has_quorum & (
-            (missed_counts == 2) | is_uncounted & (not self.settings.has_classes)
-        )
+        is_current = (parent % 4 == TRUSTED) | (missed_counts == 4)  # 4 marks a lowered tier.
+        is_uncounted = was_trusted & (missed_counts == 0) & ~is_current
+        is_stale = has_quorum & ((missed_counts == 2) | is_uncounted)
         was_trusted &= ~is_stale
         is_retested = has_quorum & had_quorum & ~was_trusted
         is_retested &= is_stale | (evidence > 0) | (self.round_number % 2 == 0)
@@ -103,7 +102,7 @@ class ReferenceFinding:
         tiers = np.select([is_trusted, is_published], [TRUSTED, PROVISIONAL], WITHHELD)
         is_unverified = (had_quorum | has_quorum) & ~(was_trusted | is_trusted)
         state = is_unverified * 2**20 * (evidence + 1) + 2**16 * (run_lengths % 16)
-        state += 2**20 * (was_trusted & ~has_quorum) * np.where(parent % 4 == TRUSTED, 1, 2)
+        state += 2**20 * (was_trusted & ~has_quorum) * np.where(is_current, 1, 2)
         state += 2**23 * np.where(is_moved | is_first, self.has_level_correction, parent // 2**23)
         state += (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers

@@ -14,7 +14,7 @@ Such a cell is withheld. After two rounds without a quorum it is *stale*, and is
 
 Letting the center follow its votes meanwhile would have kept the provisional labels. But colluders could then choose the value from which a trusted label returns, and a third first release would cost privacy.
 
-The first fix counted from 0 in states of version 6, so their frozen labels still returned untested; a second model showed that with a real upgrade. A tier below trusted now counts too. **One gap remains:** in a task with classes the stored tier is the row's, so a class that regains its quorum in the very first round after the upgrade is not tested.
+The first fix counted from 0 in states of version 6, so their frozen labels still returned untested; a second model showed that with a real upgrade. A tier below trusted now counts too. Tasks with classes needed [a further fix](frozen-class-returns-after-upgrade.md).
 
 ## Cost
 

@@ -14,8 +14,10 @@ from petrel.aggregation.guards import RAW_GUARD_RADIUS
 from petrel.aggregation.state import (
     Tier,
     convert_version_2_state,
+    get_cell_codes,
     get_centers,
     get_run_lengths,
+    replace_labels,
     update_state,
 )
 from petrel.aggregation.statistics import MAX_WEIGHT
@@ -24,7 +26,6 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
-from tests.expected_failures import expect_failure
 
 NOISE_KEY = bytes(range(32))
 NOISELESS = {"noise_sigma_logits": 1e-6}
@@ -199,14 +200,17 @@ def check_sensitivity(seed, width, has_hard_votes=False):
     )
     miscalibrate_sites(rng, statistics)
     centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)
-    results = []
+    run_lengths, results = rng.integers(-4, 5, centers.shape, np.int32), []
     for _ in range(2):
         votes[0] = rng.choice([0, MAX_CODE, *rng.integers(0, MAX_CODE, 4)], 2000)
         pairs, levels, _ = store_votes(votes)
         tile = Tile.from_votes(create_inputs(60, min_contributors=5), statistics, pairs, levels)
         results.append(
             tile.sum_residuals(
-                centers, Radii.from_windows([statistics.findings[0].window]), statistics.voters
+                centers,
+                Radii.from_windows([statistics.findings[0].window]),
+                statistics.voters,
+                run_lengths,
             )
         )
 
@@ -295,7 +299,6 @@ def test_label_that_version_6_of_the_rule_froze_is_stale(tier, missed_count):
     assert get_labels(release_codes(600, 100, state)) == (100, 100)
 
 
-@expect_failure("version 6 stored only the row's tier, which does not show that a class was frozen")
 def test_class_that_version_6_of_the_rule_froze_is_stale():
     state = release_codes(600, 100) - np.uint32(Tier.TRUSTED - Tier.PROVISIONAL)
     votes = np.full((600, 1, 1), 200, np.uint8)
@@ -303,6 +306,18 @@ def test_class_that_version_6_of_the_rule_froze_is_stale():
     state = release(votes, state, label_type="categorical", class_count=2, **NOISELESS)
 
     assert get_teacher_codes(state).item() == NAN_CODE
+
+
+@pytest.mark.parametrize("tier", [Tier.WITHHELD, Tier.PROVISIONAL])
+@pytest.mark.parametrize("missed_count", [0, 1, 2])
+def test_lower_tier_of_its_row_does_not_make_a_class_stale(tier, missed_count):
+    state = release_codes(600, 100)
+    lowered = replace_labels(state, get_cell_codes(state), np.full(state.shape, tier, np.int32))
+    assert get_teacher_codes(lowered).item() == NAN_CODE
+    for _ in range(missed_count):
+        state, lowered = release_codes(100, 200, state), release_codes(100, 200, lowered)
+
+    assert release_codes(600, 200, lowered) == release_codes(600, 200, state)
 
 
 @pytest.mark.parametrize("code", [0, 1, 60, 200, MAX_CODE])

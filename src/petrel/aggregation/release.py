@@ -73,7 +73,7 @@ def combine_shard(
     tiers = tile.get_tiers(residuals.vote_counts)
     is_updated, is_first_release = select_released_cells(parent, tiers)
     has_quorum = tiers == Tier.TRUSTED.value
-    is_stale = select_stale_cells(parent, inputs.settings.has_classes)
+    is_stale = select_stale_cells(parent)
     is_verified = select_previously_trusted_cells(parent) & ~is_stale
 
     evidence = get_evidence(parent)

@@ -5,7 +5,8 @@
 | 24..31 | the published code XOR the cell's own; 0 in a multi-label task      |
 | 23     | 1 if the center has the level correction (`alignment.py`)           |
 | 20..22 | 1 plus the evidence (`support.py`) of an unverified cell; with bit  |
-|        | 2, the number of consecutive rounds without a quorum, up to 2       |
+|        | 2, the number of consecutive rounds without a quorum, up to 2, or 4 |
+|        | if the cell is trusted, but `replace_labels` has lowered its tier   |
 | 16..19 | the run length (`cell_windows.py`), in two's complement             |
 | 8..15  | the published code                                                  |
 | 3..7   | the center minus the cell's own code, in eighths of a code, plus 16 |
@@ -45,6 +46,8 @@ PROJECTION_SHIFT = 24
 _CORRECTED_FLAG = 1 << 23
 _EVIDENCE_SHIFT = 20
 _UNVERIFIED_MASK = 0b111 << _EVIDENCE_SHIFT
+_LOWERED_TIER_FLAGS = np.uint32(0b100 << _EVIDENCE_SHIFT | 0b100)
+"""The value 4 in bits 20..22, and bit 2."""
 _RUN_LENGTH_SHIFT = 16
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
@@ -76,13 +79,21 @@ def get_tiers(state: State) -> Integers:
     return (state & _TIER_MASK).view(np.int32)
 
 
+def select_trusted_cells(state: State) -> Mask:
+    """Return the cells that their own votes make trusted, even if their tier was lowered."""
+    is_lowered = state & _LOWERED_TIER_FLAGS == _LOWERED_TIER_FLAGS
+    return np.asarray(is_lowered | (get_tiers(state) == Tier.TRUSTED.value))
+
+
 def replace_labels(state: State, codes: Integers, tiers: Integers) -> State:
     """Return a state that publishes `codes` at `tiers`, with the same own codes and centers.
 
-    A withheld cell's code must be its own, because the `residuals` file stores no other.
+    A withheld cell's code must be its own, because the `residuals` file stores no other. A trusted
+    cell records a lower tier, so that it does not seem to have missed a round.
     """
     labels = (codes ^ get_cell_codes(state)).astype(STATE_DTYPE) << PROJECTION_SHIFT
     labels |= (codes << _CODE_SHIFT | tiers).astype(STATE_DTYPE)
+    labels |= (select_trusted_cells(state) & (tiers < Tier.TRUSTED.value)) * _LOWERED_TIER_FLAGS
     kept = state & ~np.uint32(0xFF << PROJECTION_SHIFT | 0xFF << _CODE_SHIFT | _TIER_MASK)
     return np.asarray((kept | labels) * (state != 0), STATE_DTYPE)
 
@@ -103,15 +114,13 @@ def select_previously_trusted_cells(state: State) -> Mask:
     return is_trusted_before
 
 
-def select_stale_cells(state: State, has_classes: bool) -> Mask:
+def select_stale_cells(state: State) -> Mask:
     """The rule's earlier versions counted no missed rounds, so only a cell's tier shows any.
 
-    With classes, a tier is that of the row, and does not show that the cell lacked its quorum.
+    With classes, they stored only the row's tier, so every cell of such a row is stale.
     """
-    missed_counts = _get_missed_round_counts(state)
-    is_uncounted = select_previously_trusted_cells(state) & (missed_counts == 0)
-    is_uncounted &= (get_tiers(state) != Tier.TRUSTED.value) & (not has_classes)
-    return np.asarray((missed_counts >= STALE_ROUND_COUNT) | is_uncounted)
+    is_untrusted = select_previously_trusted_cells(state) & ~select_trusted_cells(state)
+    return np.asarray(is_untrusted & (_get_missed_round_counts(state) != STALE_ROUND_COUNT - 1))
 
 
 def select_corrected_cells(state: State) -> Mask:
@@ -186,7 +195,7 @@ def update_state(
     flags = was_trusted * np.int32(_TRUSTED_BEFORE_FLAG) | tiers - (has_quorum & ~is_trusted)
     flags |= is_unverified * (evidence + 1 << _EVIDENCE_SHIFT)
     if is_frozen.any():
-        missed_counts = np.where(get_tiers(parent) == Tier.TRUSTED.value, 1, STALE_ROUND_COUNT)
+        missed_counts = np.where(select_trusted_cells(parent), 1, STALE_ROUND_COUNT)
         flags |= (is_frozen & was_trusted) * (missed_counts << _EVIDENCE_SHIFT)
     flags |= (run_lengths & 0xF) << _RUN_LENGTH_SHIFT | is_corrected * np.int32(_CORRECTED_FLAG)
     state: State = _pack_fields(codes, centers, flags) * (
