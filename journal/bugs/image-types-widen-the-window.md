@@ -31,8 +31,8 @@ The figures are wrong and trusted labels of 10,000, in version 5.
 
 ## What stays open
 
-Colluders who scatter independently by 3.5 to 5 logits are not found as a group. In the same network, they made 0.1% to 4.4% of the trusted labels wrong, with a window of 14 to 16 codes. The robust radius lowered that to at most 0.3%, but cost an honest network that scatters by 1 logit 11% of its first labels. We did not adopt it, and did not run it on the benchmarks.
+Colluders who scatter independently by 3.5 to 5 logits are not found as a group. In the same network, they made 0.1% to 4.4% of the trusted labels wrong, with a window of 14 to 16 codes. The robust radius lowered that to at most 0.3%, but cost an honest network that scatters by 1 logit 11% of its first labels. We did not adopt it, and did not run it on the benchmarks. A [later fix](dominant-colluders-escape-their-limit.md) limits those sites instead.
 
 ## Test
 
-`tests/aggregation/test_image_types.py` fails on 0.5.0, and has an expected failure for the open case.
+`tests/aggregation/test_image_types.py` fails on 0.5.0.

@@ -6,7 +6,6 @@ from scipy.special import expit
 
 from tests.aggregation.test_raw_predictions import combine_rounds
 from tests.aggregation.vote_histories import find_wrong_labels
-from tests.expected_failures import expect_failure
 
 IMAGE_COUNT = 6000
 
@@ -20,10 +19,10 @@ def generate_logits(rng, faulty_count, type_site_counts, scatter):
     return logits
 
 
-def check_versions(logits, faulty_count, min_coverage):
+def check_versions(logits, faulty_count, min_coverage, max_wrong_share=0.01):
     for labels in combine_rounds([expit(logits)] * 5):
         wrong_count = find_wrong_labels(labels, expit(logits[faulty_count:])).sum()
-        assert wrong_count <= 1 + 0.01 * np.isfinite(labels).sum()
+        assert wrong_count <= 1 + max_wrong_share * np.isfinite(labels).sum()
         assert np.isfinite(labels).mean() >= min_coverage
 
 
@@ -46,12 +45,32 @@ def test_colluders_do_not_widen_the_window_of_precise_sites(offset, min_coverage
     check_versions(logits, 15, min_coverage)
 
 
-@expect_failure("colluders who scatter independently widen the support test's radius")
-def test_scattered_colluders_get_no_wrong_labels_among_precise_sites():
+@pytest.mark.parametrize(("offset", "scatter"), [(5, 0.2), (3.5, 0.5), (5, 1)])
+def test_scattered_colluders_get_no_wrong_labels_among_precise_sites(offset, scatter):
     rng = np.random.default_rng(0)
-    logits = generate_logits(rng, 15, [17] * 5, 0.2)
-    offsets = rng.choice([-5, 5], (15, IMAGE_COUNT))
+    logits = generate_logits(rng, 15, [17] * 5, scatter)
+    offsets = rng.choice([-offset, offset], (15, IMAGE_COUNT))
     offsets[:, ::50] = 5
     logits[:15] += offsets
 
-    check_versions(logits, 15, 0)
+    check_versions(logits, 15, 0.15, max_wrong_share=0)
+
+
+@pytest.mark.parametrize("offset", [2, 3.5])
+def test_colluders_keep_their_limit_if_honest_sites_of_one_type_seem_correlated(offset):
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 15, [17] * 5, 0.2)
+    offsets = rng.choice([-offset, offset], IMAGE_COUNT)
+    offsets[::50] = 5
+    logits[:15] += offsets
+    logits[15::6] += rng.normal(0, 1, logits[15::6].shape)
+
+    check_versions(logits, 15, 0.15)
+
+
+def test_honest_scattered_sites_that_score_all_types_keep_most_labels_trusted():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 15, [17] * 5, 0.7)
+    logits[:15] += rng.normal(0, 3, (15, IMAGE_COUNT))
+
+    check_versions(logits, 0, 0.7, max_wrong_share=0)

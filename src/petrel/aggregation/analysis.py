@@ -19,6 +19,11 @@ from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, Sta
 from petrel.aggregation.corroboration import find_corroborated_sites
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.distributions import measure_max_raised_codes, measure_vote_spread
+from petrel.aggregation.dominant_sites import (
+    HARMLESS_DEVIATION_CODES,
+    is_dominant,
+    limit_dominant_sites,
+)
 from petrel.aggregation.hard_votes import compute_vote_quantiles
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers, draw_subset
@@ -47,10 +52,6 @@ from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_CORRELATION = 0.15
-MIN_DOMINANT_SHARE = 0.3
-HARMLESS_DEVIATION_CODES = 16
-"""In its window, dominant faulty sites keep a trusted label within 1.5 logits of the other votes.
-In a narrower one, they would keep most labels provisional."""
 
 
 @dataclass(frozen=True)
@@ -147,6 +148,10 @@ def analyze_finding(
     is_flat = find_uninformed_sites(scores) & inputs.settings.enable_screening
     sites["is_flat"][:, 0] = is_flat & (priors > 0)
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
+    if inputs.settings.enable_collusion_filter:
+        sites["group"][:, 0] = limit_dominant_sites(
+            inputs, sample.votes, calibrated.is_covered, calibration, sites[:, 0]
+        )
     parent_state = sample.parent_state
     if _has_dominant_limited_sites(inputs, sample, sites, calibrated.is_covered):
         # They also keep unverified centers far from the votes, which is no move of the votes.
@@ -353,7 +358,7 @@ def _has_dominant_limited_sites(
     limited_count, count = (
         count_votes(sample.votes, mask)[is_covered].sum() for mask in (is_limited, is_counted)
     )
-    return bool(MIN_DOMINANT_SHARE * count < limited_count < count / 2)
+    return is_dominant(limited_count, count)
 
 
 def _refit_deviation(

@@ -60,8 +60,10 @@ class Calibration:
     upper_bias_radii: Doubles
     biases: Doubles
     """[site]: its level minus the typical site's on the same images, in logits."""
+    scatters: Doubles
+    """[site]: its distance from its regression line on the consensus, in calibrated codes."""
     deviation: float
-    """The median site's distance from its regression line on the consensus, in calibrated codes."""
+    """The median of `scatters`."""
     score_deviation: float
     """The standard deviation of the median site's logits, in uncalibrated codes."""
     consensus: Doubles
@@ -151,6 +153,7 @@ def fit_calibration(
         bias_radius * ratios.clip(min=1),
         upper_radius * ratios.clip(min=1),
         levels - typical_levels,
+        gains * scatters,
         compute_quantile(gains * scatters, weights),
         score_deviation,
         fit.consensus,

@@ -1,0 +1,62 @@
+"""Faulty sites are *dominant* if they have nearly half of the votes on the best covered images.
+
+That happens where each honest site scores only some images. They must then be limited, and alone:
+a majority has no limit. All of this reads only the secret sample.
+journal/bugs/dominant-colluders-escape-their-limit.md has the measurements.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.calibration import Calibration
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.levels import Mask
+from petrel.aggregation.site_rows import count_votes
+from petrel.aggregation.statistics import Group
+from petrel.protocol.codes import NAN_CODE, Codes
+
+MIN_DOMINANT_SHARE = 0.3
+HARMLESS_DEVIATION_CODES = 16
+"""In its window, dominant faulty sites keep a trusted label within 1.5 logits of the other votes.
+In a narrower one, they would keep most labels provisional."""
+MAX_SCATTER_RATIO = 2
+"""A site is *scattered* beyond this multiple of the median site's scatter."""
+
+
+def limit_dominant_sites(
+    inputs: RoundInputs,
+    votes: Codes,
+    is_covered: Mask,
+    calibration: Calibration,
+    sites: NDArray[Any],
+) -> Codes:
+    """Return the groups of `sites` [site], revised if that limits a dominant minority.
+
+    Colluders with independent errors form no correlated group, so scattered sites are candidates
+    too. And the colluders' pull on the centers can make an image type's honest sites a correlated
+    group. So if the candidates have a majority of a covered image's `votes` [site, image], only
+    the fault budget of them, with the most votes, is limited. The collusion scan's limits stay.
+    """
+    groups: Codes = sites["group"]
+    budget, is_counted = inputs.fault_budgets[0], sites["prior"] > 0
+    max_scatter = max(MAX_SCATTER_RATIO * calibration.deviation, HARMLESS_DEVIATION_CODES)
+    is_limited = is_counted & ((groups != Group.NONE) | (calibration.scatters > max_scatter))
+    if not is_limited.any() or is_counted.sum() < inputs.trusted_vote_counts[0]:
+        return groups
+    vote_counts = count_votes(votes, is_counted)[is_covered]
+    if budget * len(vote_counts) <= MIN_DOMINANT_SHARE * vote_counts.sum():
+        return groups
+    rows = np.flatnonzero(is_limited)
+    has_voted = votes[rows][:, is_covered] != NAN_CODE
+    if (2 * has_voted.sum(axis=0) >= vote_counts).any():
+        excess_rows = rows[np.argsort(-has_voted.sum(axis=1), kind="stable")[budget:]]
+        is_limited[excess_rows] = groups[excess_rows] == Group.CONCENTRATED
+    if not is_dominant(int(has_voted[is_limited[rows]].sum()), int(vote_counts.sum())):
+        return groups
+    return np.asarray(np.maximum(groups, Group.CORRELATED.value) * is_limited, np.uint8)
+
+
+def is_dominant(limited_vote_count: int, vote_count: int) -> bool:
+    return bool(MIN_DOMINANT_SHARE * vote_count < limited_vote_count < vote_count / 2)
