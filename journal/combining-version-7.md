@@ -9,6 +9,9 @@ Version 7 only fixes bugs. Each has its own entry:
 - [The projection left the votes](bugs/projection-leaves-the-votes.md)
 - [Its fix withheld most rows of hard class labels](hard-class-labels.md)
 - [Colluders widened the window](bugs/image-types-widen-the-window.md)
+- [Dominant colluders escaped their limit](bugs/dominant-colluders-escape-their-limit.md)
+- [Split votes got labels near 1](bugs/split-votes-get-labels-near-1.md)
+- [A frozen class returned after an upgrade](bugs/frozen-class-returns-after-upgrade.md)
 - [The longest step exceeded the guarantee](bugs/longest-step-exceeds-guarantee.md)
 
 ## What it costs
@@ -43,7 +46,16 @@ A model that wrote none of it read the changes before the fix of the widened win
 - A stale cell's test replaces its update. It keeps the mark of having had a quorum, so it has no third first release.
 - The limit on a move, the count of missed rounds and the withholding of a row are post-processing.
 
-The later fix reads the pool, the group limits and the previous noisy state. Only its author has checked it, and the ledger's audit passes.
+The later fix reads the pool, the group limits and the previous noisy state. The ledger's audit passes.
+
+Another model, which had written neither, read that fix, the limit on a rise, and the median's window for a falling center. It found no gap in the bounds:
+
+- The table of highest labels reads the uncalibrated votes of the sample, whose levels are equal for neighbours. The projection combines it only with the noisy state.
+- A falling center's window depends on the parent's run length, which follows from released integers, the vote count and the fault budget. The two radii still add up to W, and the rounding term reads only the total weight. The sensitivity test had not passed run lengths; it now does.
+- A row's tier could turn another class's next update into a retest. That is one pass at the same precision either way, and K classes are charged in full.
+- Step 1 of the derivation omitted that the statistics read the scan's limits. Its last condition covered that, and the step now says so.
+
+That model then wrote the last three fixes, so only their author has checked these. The choice of dominant sites reads the sample and the scan's limits. The redistribution is post-processing, but a label can now equal the table's limit, which reveals a quantile of the pool's unprotected votes. The mark of a lowered tier changes only whether a pass is an update or a retest, and no cell gets a further first release.
 
 ## Attempts on other known bugs
 
@@ -54,6 +66,18 @@ The later fix reads the pool, the group limits and the previous noisy state. Onl
 | A small offset on added images | A higher quorum | With 35, 46, 60 and 80 voters of 100, labels move 1.10, 0.97, 0.51 and 0.38 times as far as a median. The goal of 0.5 would need over 60% of all sites |
 | Provisional labels with `clip_radius_logits = 0.5` | A longer radius for the unlimited sites' support | That radius is the cause: 42% are trusted with 2/3 of a width, 65% with one width, and 89% without the condition. It stays, because it keeps large offsets on added images from being trusted |
 
-We made no attempt on a pool with one positive, or on the step that an attack gets before its scan.
+We made no attempt on a pool with one positive.
+
+### The step before the scan
+
+In the expected-to-fail test, 30 of 200 sites add 4 logits to 40 images, and there is no noise. A figure is the labels' shift over a median's, in the attack's first four rounds. That median moves by 0.14 logits if the sites deviate by 0.7, and by 0.01 if they deviate by 0.05.
+
+| Rule | Deviation 0.7 | Deviation 0.05 |
+|---|---|---|
+| **Unchanged** | 1.25, 0.20, 0.17, 0.04 | 1.92 in each |
+| Half of the step, unless a cell's sum exceeds what the fault budget can add | 0.60, 0.49, 0.31, 0.21 | 1.74 in each |
+| A scan before every publication | At most 0.05 | 0 |
+
+Half of the step does not help precise sites, and halves how fast every label follows a small honest change. The scan first removes the step, but [adds about 10 s](scan-order.md) to every teacher wait at 600 sites, for a shift of 0.18 logits in one version. Scanning first only on suspicion needs a cheap signal, and by our estimate the released sums give none: with the default noise, the attack moves one by about one standard deviation, on 40 of up to a million images. So the bug stays open.
 
 A test requires 20 labels of a flat finding to follow a large change within 18 rounds. It passes with the shipped noise key, but with only 8 of 20 secrets on 0.5.0, and 4 of 20 now; the slowest label needed 34 rounds. A second test therefore bounds the share of late labels.

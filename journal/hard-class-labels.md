@@ -10,7 +10,7 @@ A center rests where the clipped votes cancel. If a share p of its window is bel
 - **The projection raises no class below 0.15.** The classes with split votes take the whole shift, and a row with none above 0.15 is withheld. A class above 0.75 keeps its limit downward, so sites that abstain on a class still cannot halve its label.
 - **The sample decides** whether a class has hard votes: at least 8 images, and twice as many as have a median between 0.15 and 0.75, have one quartile on each side of that interval. Such a class is not aligned.
 
-Two later fixes [limit the rise](bugs/projection-raises-sparse-votes.md) and [drop an old class sooner](bugs/colluders-keep-old-class.md). The results below precede them; the second has the current shares of trusted rows.
+Later fixes [limit the rise](bugs/projection-raises-sparse-votes.md), [drop an old class sooner](bugs/colluders-keep-old-class.md), and [let low classes rise to 0.04](bugs/split-votes-get-labels-near-1.md). The results below precede them; the last has the current shares of trusted rows.
 
 ## Results
 
@@ -34,7 +34,22 @@ A cell of such a class costs one more read of its votes per pass, to count them.
 
 ## Privacy
 
-The decision reads only the secret pool. A window's position follows from the noisy center and the cell's vote count, which are equal for neighbours. Its width is unchanged, and the term for its rounding reads only the total weight. So one vote changes a sum by at most the same M, and there is no further release. A second model has checked this, before the two fixes.
+The decision reads only the secret pool. A window's position follows from the noisy center and the cell's vote count, which are equal for neighbours. Its width is unchanged, and the term for its rounding reads only the total weight. So one vote changes a sum by at most the same M, and there is no further release. A second model has checked this, before the later fixes, and [another after them](combining-version-7.md#privacy).
+
+## Slow rows after an upgrade or a change
+
+Version 6 left the center of a class without a majority at its low votes, up to 10 logits below its share. With a share of 0.4, it rises by about 4 codes per round, and its row is withheld until then. So we tried the longest step for centers in the *gap* from 1 logit above the low votes. The figures are the trusted rows of 1,000, with 60 sites, in rounds 8, 12 and 20 after an upgrade from 0.5.0. At most one row of a run was wrong.
+
+| Rule | Five grades | Ten grades |
+|---|---|---|
+| **The ordinary step** | 60%, 67%, 81% | 11%, 13%, 17% |
+| A step of 1 below 0.15 | 59%, 71%, 89% | 11%, 16%, 36% |
+| The longest step from centers up to 0.06 | 74%, 90%, 95% | 19%, 36%, 58% |
+| [The same, ending at 0.04](experiments/long-steps-in-the-gap.patch) | 60%, 76%, 94% | 12%, 18%, 42% |
+
+The third can move a center by 94 codes, far past votes of 0.5. The fourth cannot, but gains nothing in eight rounds, and needs a further statistic, so it is not applied. It also helps after a change of the votes: 83 instead of 54 of 100 changed rows were trusted after 16 rounds with five grades, and 27 instead of 8 with ten.
+
+Only a new first release is fast, and the ledger reserves none for an upgrade. A retraction from version 1 gives one, and these tasks need it anyway, because version 6 gave them wrong labels.
 
 ## Rejected without a prototype
 
