@@ -42,6 +42,6 @@ of etcd's later verdict. The probe also ran in the simulated cluster, where a re
 **Cost.** One sync per node and second during a round, and one per 2 s at idle. Attempts that needed the hung holders start again.
 
 **Limits.** Two nodes cannot reach the verdict. A disk that keeps completing commits, however late, is only [slow](../../docs/recovery.md#slow-nodes).
-A disk that hangs only on reads is not detected. The close does not know of a hang that began under about 1.5 s ago.
+[Hung reads](hung-reads-not-detected.md) were added later. The close does not know of a hang that began under about 1.5 s ago.
 
 **Tests.** `tests/faults/test_hung_disks.py`, `tests/server/test_hung_disk.py` and `tests/server/test_hung_holder.py`.

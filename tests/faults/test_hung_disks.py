@@ -3,7 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -14,8 +14,8 @@ from petrel.protocol.errors import ErrorCode
 from petrel.server.methods.storage import WRITE_FRAGMENTS
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import SITE_INDICES, start_small_network
-from tests.faults.test_lost_time import find_processes, send_upload
-from tests.faults.testbed.tracer import tamper_with_syncs
+from tests.faults.test_lost_time import find_processes, send_upload, try_upload
+from tests.faults.testbed.tracer import tamper_with_syncs, trace_processes
 
 pytestmark = pytest.mark.slow
 
@@ -36,13 +36,15 @@ def network(shared_network):
     return shared_network
 
 
-@contextmanager
-def hang_disks(network, node_indices, includes_etcd):
+def list_process_ids(network, node_indices, includes_etcd=False):
     processes = find_processes(network, node_indices, "petrel-bytes")
     processes += find_processes(network, node_indices, "etcd") if includes_etcd else []
-    process_ids = [*map(network.cluster.get_process_id, node_indices), *(p.pid for p in processes)]
-    with tamper_with_syncs(process_ids, "delay_enter=900s"):
-        yield
+    return [*map(network.cluster.get_process_id, node_indices), *(p.pid for p in processes)]
+
+
+def hang_disks(network, node_indices, includes_etcd):
+    process_ids = list_process_ids(network, node_indices, includes_etcd)
+    return tamper_with_syncs(process_ids, "delay_enter=900s")
 
 
 def count_verdicts(network):
@@ -111,3 +113,23 @@ def test_stall_of_the_majority_ends_no_upload(network, fault):
         time.sleep(STALL_SECONDS)
         assert count_verdicts(network) == verdict_counts
     wait_until(lambda: get_progress(network, 0, 4, number, upload_id) == 200)
+
+
+def test_coordinator_whose_reads_hang_leaves_the_publication_to_another_node(network):
+    network.publish_round()
+    number = network.upload_round()[0].round
+    calls = "pread64,preadv,preadv2"
+    options = f"--trace={calls}", f"--inject={calls}:delay_enter=900s"
+    with trace_processes(list_process_ids(network, [0]), *options):
+        assert network.close_round(number)
+        wait_until(lambda: "disk hangs" in str(network.operator.get_status().nodes[0].detail), 60)
+
+
+def test_slow_disk_returns_once_the_other_nodes_need_it(tmp_path):
+    with (
+        start_small_network(tmp_path, 3) as network,
+        tamper_with_syncs([network.cluster.get_process_id(2)], "delay_enter=6s"),
+    ):
+        wait_until(lambda: '"hung disk"' in network.cluster.get_log_path(0).read_text())
+        network.cluster.kill_node(1)
+        wait_until(lambda: try_upload(network, 0, 1), timeout=60)

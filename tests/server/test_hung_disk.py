@@ -45,7 +45,7 @@ def create_monitor(directory, responsive_count, get_commit_time, call_counts):
     peers = SimpleNamespace(
         node_index=0,
         quorum_size=3,
-        statuses=dict.fromkeys(range(5)),
+        statuses={index: create_status(index) for index in range(5)},
         registry=SimpleNamespace(node_list=SimpleNamespace(voters=frozenset(range(5)))),
         call=call_node,
     )
@@ -82,6 +82,20 @@ async def test_close_knows_of_a_probe_that_a_quorum_has_overtaken(
     may_sync.set()
     await probe
     assert monitor.get_silence_start() == math.inf
+
+
+@pytest.mark.parametrize("fault", ["dead", "withdrawn"])
+async def test_slow_disk_returns_if_the_other_disks_are_no_quorum(tmp_path, may_sync, fault):
+    monitor = create_monitor(tmp_path, 3, lambda: -math.inf, Counter())
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        check = asyncio.create_task(monitor.check_disk())
+        await wait_until(lambda: monitor.is_hung)
+        del monitor._peers.statuses[1]
+        if fault == "withdrawn":
+            monitor._peers.statuses[1] = create_status(1, has_hung_disk=True)
+        may_sync.set()
+        await check
+    assert not monitor.is_hung
 
 
 async def test_probe_that_ends_with_those_of_the_quorum_is_no_hang(tmp_path, may_sync, monkeypatch):

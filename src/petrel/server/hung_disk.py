@@ -6,6 +6,7 @@ quorum of other nodes complete a probe (journal/bugs/hung-disks-stall-the-majori
 """
 
 import asyncio
+import fcntl
 import math
 import os
 import tempfile
@@ -22,6 +23,7 @@ from petrel.rpc.methods import Empty
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut, spawn_task
 from petrel.server.methods.nodes import PROBE_DISK
+from petrel.storage.disk import create_reader
 
 # Intervals are counted instead of seconds, so that a pause of the node is not taken for a hang.
 INTERVAL_SECONDS = 1.0
@@ -59,11 +61,14 @@ class HungDiskMonitor:
 
     async def handle_probe(self, _: Empty) -> Empty:
         if not (await asyncio.wait([self._start_probe()], timeout=PROBE_DISK.timeout_seconds))[0]:
-            raise UnavailableError(f"no sync has ended in {PROBE_DISK.timeout_seconds} s")
+            raise UnavailableError(f"no probe has ended in {PROBE_DISK.timeout_seconds} s")
         return Empty()
 
     async def check_disk(self) -> None:
-        """Return once one probe has ended. Only a probe without a suspicion resets `is_hung`."""
+        """Return once one probe has ended.
+
+        A slow probe resets `is_hung` only if the other nodes cannot do without this one.
+        """
         if len(self._peers.registry.node_list.voters) <= self._peers.quorum_size:
             self.is_hung = False  # The other nodes are no quorum.
             return
@@ -85,6 +90,9 @@ class HungDiskMonitor:
                 logger.warning("disk hangs", seconds=round(idle_seconds, 1))
                 self.is_hung = True
         await asyncio.shield(probe)
+        if not await self._probe_other_disks():
+            logger.info("disk responds again")
+            self.is_hung = False
 
     async def _check_early(self, probe: asyncio.Task[None], started_at: float) -> None:
         """A close cannot wait for the verdict to learn that sites may be waiting for this disk."""
@@ -93,9 +101,10 @@ class HungDiskMonitor:
             self._overtaken_probe = probe, started_at
 
     async def _probe_other_disks(self) -> bool:
-        """Return whether a quorum of the other voters has completed a sync."""
+        """Return whether a quorum of the other voters, none of them withdrawn, ends a probe."""
         peers = self._peers
-        indices = peers.registry.node_list.voters & peers.statuses.keys() - {peers.node_index}
+        indices = {index for index, status in peers.statuses.items() if not status.has_hung_disk}
+        indices &= peers.registry.node_list.voters - {peers.node_index}
         calls = FanOut({index: peers.call(index, PROBE_DISK, Empty()) for index in indices})
         return await calls.wait_until(lambda: len(calls.results) >= peers.quorum_size)
 
@@ -106,12 +115,18 @@ class HungDiskMonitor:
         return self._probe
 
     def _sync_probe_file(self) -> None:
-        """An overwrite needs no journal commit, so it does not wait for other files' data."""
+        """Overwrite one byte, and read it from the disk.
+
+        An overwrite needs no journal commit, so it does not wait for other files' data.
+        """
         with suppress(OSError):  # `LocalFragments.check_storage` reports errors.
             if self._file is None:
                 self._file = tempfile.TemporaryFile(dir=self._directory, buffering=0)  # noqa: SIM115
-            os.pwrite(self._file.fileno(), b"\0", 0)
-            os.fdatasync(self._file.fileno())
+            descriptor = self._file.fileno()
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)  # The previous read has set O_DIRECT.
+            os.pwrite(descriptor, b"\0", 0)
+            os.fdatasync(descriptor)
+            create_reader(descriptor, bypass_cache=True)(1, 0)
 
 
 async def _wait_for_intervals(probe: asyncio.Task[None], interval_count: int) -> bool:

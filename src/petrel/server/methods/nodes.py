@@ -31,7 +31,7 @@ GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 REPORT_STALL = Method(91, Empty, Empty, 2)
 """etcd has not answered the sender."""
 PROBE_DISK = Method(140, Empty, Empty, 5)
-"""Replies once a sync of the node's data disk has ended."""
+"""Replies once a sync and a read of the node's data disk have ended."""
 HAS_KEY_GENERATION = Method(61, str, bool, 5)
 """By fingerprint."""
 DESCRIBE_NODE = Method(30, str, NodeReport, 2)
