@@ -23,6 +23,7 @@ from petrel.protocol.errors import StorageFullError, UnavailableError
 from petrel.rpc.peers import Peers
 from petrel.server.listener import acceptor
 from petrel.server.publishing import closed_round
+from petrel.storage import disk
 from petrel.storage.blob_store import BlobStore
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY
 
@@ -251,6 +252,11 @@ def shorten_dead_node_timeout():
     """Not a defect: a silent node becomes absent after seconds instead of minutes."""
     replace_attribute(messages, "DEAD_NODE_SECONDS", 8)
     replace_attribute(member_rules, "DEAD_NODE_INTERVAL_SECONDS", 1)
+
+
+def reduce_disk_reserve():
+    """Not a defect: a small teacher exceeds the fixed reserve, as one of 10**9 cells does."""
+    replace_attribute(disk, "MAX_RESERVE_BYTES", 4 * 2**20)
 
 
 def limit_download_rate():

@@ -2,23 +2,32 @@
 
 import asyncio
 import os
+import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
 from functools import partial
+from itertools import product
 
 import pytest
 
-from tests.admin.operator_support import wait_until
+from petrel import Client
+from petrel.client.errors import NotSavedError
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin import operator_support
+from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, wait_until
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.deployment import initialize_cluster
 from tests.faults.local_run import BASE_PORT, run_scenario
+from tests.faults.patched_cluster import patch_nodes
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
+from tests.faults.testbed.commands import run_command
 from tests.faults.testbed.isolation import mount_runtime_directory
 from tests.faults.testbed.network import create_network, get_host
 from tests.faults.testbed.node import Node, compile_clock_library, kill_nodes
+from tests.server.byte_workers import set_core_count
 
 FREE_BYTES = 300 * 2**20
 """Below the reserve of the testbed's disks, and enough for etcd."""
@@ -82,3 +91,49 @@ def test_restart_of_all_nodes_recovers_without_the_full_one(tmp_path):
 
     report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)
+
+
+@pytest.mark.isolated
+def test_rounds_publish_after_the_uploads_of_two_tasks_fill_all_disks(tmp_path, monkeypatch):
+    mount_runtime_directory()
+    run_command("ip", "link", "set", "lo", "up")
+    shape, tasks = (100_000, 40), ["default", "second"]
+    settings = SMALL_NETWORK_SETTINGS | {"round.min_uploads": 4}
+    cluster = LocalCluster(tmp_path / "cluster", 3, *shape, settings)
+    set_core_count(cluster, 1)
+    patch_nodes(monkeypatch, cluster, "reduce_disk_reserve", range(3))
+    directories = list(map(cluster.get_data_directory, range(3)))
+    for directory in directories:
+        directory.mkdir(exist_ok=True)
+        run_command("mount", "-t", "tmpfs", "tmpfs", directory)
+    predictions, receipts = create_predictions(shape, 0), []
+
+    def try_upload(site, task):
+        with Client(site, state_directory=tmp_path / "state", task=task, retry_seconds=2) as client:
+            try:
+                return client.upload_predictions(predictions, should_validate=False)
+            except NotSavedError as error:
+                assert "insufficient_storage" in str(error)
+
+    with cluster, ExitStack() as stack:
+        sites = cluster.add_sites([f"site-{index}" for index in range(30)])
+        options = [f"--set={name}={value}" for name, value in settings.items()]
+        options += [f"--images={shape[0]}", f"--findings={shape[1]}"]
+        run_petrel = partial(operator_support.run_command, cluster.admin_credentials_path, "task")
+        run_petrel("add", tasks[1], *options)
+        run_petrel("enrol", tasks[1], *(site.name for site in sites))
+        for directory in directories:
+            size = shutil.disk_usage(directory).used + 72 * 2**20
+            run_command("mount", "-o", f"remount,size={size}", directory)
+        for site, task in product(sites, tasks):
+            if (receipt := try_upload(site, task)) is None:
+                break
+            receipts.append(receipt)
+        assert receipt is None
+        for task in tasks:
+            operator = stack.enter_context(cluster.operator.connect_to_task(task))
+            operator.close_round(1)
+            wait_until(lambda operator=operator: operator.get_round(1).teacher_version, 60)
+            assert operator.get_round(1).upload_count == sum(r.task == task for r in receipts)
+        for task in tasks:
+            assert wait_until(partial(try_upload, sites[-1], task)).round == 2

@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -17,7 +16,6 @@ from petrel.server.download_balancer import compute_move_fraction
 from petrel.server.http.frontend import downloads, send_window
 from petrel.server.http.frontend.downloads import MIN_DOWNLOAD_COUNT, MIN_SIZE, Downloads
 from petrel.server.http.frontend.send_window import QUEUED_BYTES, SO_BUF_LOCK, SendWindow
-from petrel.simulation import local_cluster
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -25,6 +23,7 @@ from tests.admin.operator_support import (
     publish_round,
     wait_until,
 )
+from tests.faults.patched_cluster import patch_nodes
 from tests.server.byte_workers import set_core_count
 
 SIZE = 8 * 2**20
@@ -178,18 +177,12 @@ def test_only_a_node_far_behind_most_peers_moves_downloads(
     assert compute_move_fraction(own_seconds, peer_seconds) == pytest.approx(expected_fraction)
 
 
-def test_node_behind_its_peers_ends_only_movable_downloads(tmp_path, monkeypatch, pytestconfig):
-    def start_node_process(node_path, log, python):
-        is_slow = node_path == cluster.get_node_directory(0)
-        module = ["tests.faults.node_patches", "limit_download_rate"] if is_slow else ["petrel"]
-        command = [python, "-m", *module, "node", "run", node_path]
-        return subprocess.Popen(command, stdout=log, stderr=log, cwd=pytestconfig.rootpath)
-
-    monkeypatch.setattr(local_cluster, "start_node_process", start_node_process)
+def test_node_behind_its_peers_ends_only_movable_downloads(tmp_path, monkeypatch):
     shape = 2**17, 16
     settings = SMALL_NETWORK_SETTINGS | {"limits.idle_timeout_seconds": 3600}
     cluster = LocalCluster(tmp_path / "cluster", 3, *shape, settings)
     set_core_count(cluster, 1)
+    patch_nodes(monkeypatch, cluster, "limit_download_rate", [0])
     with cluster, ThreadPoolExecutor(MIN_DOWNLOAD_COUNT + 1) as executor:
         sites = cluster.add_sites([f"site-{index}" for index in range(MIN_DOWNLOAD_COUNT + 1)])
         uploads = [(site, create_predictions(shape, i)) for i, site in enumerate(sites[1:])]

@@ -101,6 +101,10 @@ class NodeHealth:
         return self._count_repairs()
 
     @property
+    def publication_bytes(self) -> int:
+        return self._fragments.files.log.publication_bytes
+
+    @property
     def is_diverged(self) -> bool:
         return self._supervisor.is_diverged
 
@@ -150,7 +154,8 @@ class NodeHealth:
 
     async def measure_disk(self) -> None:
         try:
-            self._usable_bytes = await run_on_disk(get_usable_bytes, self._data_path)
+            usable_bytes = await run_on_disk(get_usable_bytes, self._data_path)
+            self._usable_bytes = max(0, usable_bytes - self.publication_bytes)
             self.is_disk_full = self._usable_bytes == 0
             self.disk_forecast.record_space(time.monotonic(), self._usable_bytes)
         except OSError:

@@ -72,8 +72,11 @@ class NodeReporter:
 
     async def describe_own_node(self, task: str = DEFAULT_TASK) -> NodeReport:
         health, index = self._health, self._peers.node_index
-        with translate_disk_errors():
-            usage = await run_on_disk(shutil.disk_usage, self._data_path)
+        total_bytes = free_bytes = is_disk_full = None
+        if not health.hung_disk.is_hung:  # Its reads may block every thread of `run_on_disk`.
+            with translate_disk_errors():
+                total_bytes, _, free_bytes = await run_on_disk(shutil.disk_usage, self._data_path)
+            is_disk_full = subtract_reserve(free_bytes, total_bytes) <= health.publication_bytes
         reason = health.get_unready_reason()
         return NodeReport(
             index,
@@ -82,14 +85,14 @@ class NodeReporter:
             reason or "",
             self._get_stored_version(task),
             health.repair_backlog,
-            usage.free,
-            usage.total,
+            free_bytes,
+            total_bytes,
             min(self.get_certificate_expiries().values()),
             release=self._release,
             is_diverged=health.is_diverged,
             branch_directory=str(find_branch_directory(self._data_path) or "") or None,
             data_directory=str(self._data_path),
-            is_disk_full=subtract_reserve(usage.free, usage.total) == 0,
+            is_disk_full=is_disk_full,
             disk_days_left=health.disk_forecast.estimate_days_left(),
             has_slow_disk=health.get_status().has_slow_disk,
             started_at=self._started_at,

@@ -19,7 +19,7 @@ from petrel.metadata.proxy_sets.updates import (
     replace_lost_files,
 )
 from petrel.metadata.records import ProxySet
-from petrel.metadata.rounds.queries import get_newest_round, get_settings
+from petrel.metadata.rounds.queries import get_newest_round, get_settings, list_rounds
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.label_types import get_label_type
 from petrel.protocol.messages import ProxySetInfo
@@ -98,6 +98,11 @@ class ProxySets:
 
     def get_current_cell_count(self) -> int:
         return math.prod(self.get_current_set().shape)
+
+    def count_unpublished_cells(self) -> int:
+        """Return the cells of the teachers that the open round and the closed ones will get."""
+        rounds = (r for r in list_rounds(self._store.snapshot) if r.is_open or r.awaits_publication)
+        return sum(math.prod(self.get_set(round_.proxy_set_number).shape) for round_ in rounds)
 
     def get_newest_set(self) -> ProxySet:
         """Return the set of the next round."""

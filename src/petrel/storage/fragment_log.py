@@ -57,6 +57,8 @@ class FragmentLog:
     """The only writer of its segments, one per round. Calls block, and must not overlap."""
 
     def __init__(self, store: FragmentStore) -> None:
+        self.publication_bytes = 0
+        """What unpublished rounds will need before their logs can go. Appends leave it free."""
         self._store = store
         self._segments = LRUCache[RoundKey, _Segment](MAX_OPEN_SEGMENT_COUNT)
         self._generation = 0
@@ -72,7 +74,7 @@ class FragmentLog:
             runs_by_round[run.name.round_key].append(run)
         with translate_disk_errors():
             create_directory(self._store.directory)
-            if get_usable_bytes(self._store.directory) == 0:
+            if get_usable_bytes(self._store.directory) <= self.publication_bytes:
                 raise OSError(errno.ENOSPC, "only the reserve is free")
             for key, round_runs in runs_by_round.items():
                 try:

@@ -62,6 +62,8 @@ class NodeView:
     """Reads ask them last."""
     omitted_holders: frozenset[int] = frozenset()
     """Uploads drop them as soon as they lag."""
+    publication_bytes: int = 0
+    """See `FragmentLog.publication_bytes`."""
 
 
 @dataclass(frozen=True)
@@ -117,6 +119,7 @@ class ByteWorker:
         self._peers.omitted_holders = view.omitted_holders
         self._peers.open_fragment_connections()
         self._scheduler.set_round(view.round_number)
+        self.files.log.publication_bytes = view.publication_bytes
         if has_round_closed:
             await run_on_cpu(trim_heap)  # The publication needs the memory that uploads have used.
 

@@ -33,7 +33,7 @@ class FragmentFiles:
         self._losses = losses
         self._epoch = 0
         self._committed_at = -math.inf
-        self._log = FragmentLog(store)
+        self.log = FragmentLog(store)
         self._commits = GroupQueue(self._commit_writes, COMMIT_LIMITS)
 
     async def set_epoch(self, epoch: int) -> None:
@@ -88,7 +88,7 @@ class FragmentFiles:
 
     async def _commit_writes(self, writes: list[list[RunWrite]]) -> int:
         try:
-            return await run_with_fsync(self._log.append_runs, chain.from_iterable(writes))
+            return await run_with_fsync(self.log.append_runs, chain.from_iterable(writes))
         except ApiError:
             spawn_task(self._losses.record_write_failure())
             raise

@@ -53,6 +53,7 @@ from petrel.server.logs import bind_task_name
 from petrel.server.loops import Loop, run_loop
 from petrel.server.node.application import create_endpoint_handlers, create_seen_version_handlers
 from petrel.server.plaintext_erasure import PlaintextEraser
+from petrel.server.publishing.teacher_slices import MAX_VERSION_BYTES_PER_CELL
 from petrel.server.reference_records import update_reference_records
 from petrel.server.scheduling.quorum_probe import QuorumProbe
 from petrel.server.services import Services
@@ -158,8 +159,12 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
         unfit = (i for i, status in peers.statuses.items() if not status.is_fit)
         unfit_peers = frozenset(filter(peers.is_suspended, unfit))
         omitted = gateway.list_omitted_holders(services.core.get_membership())
-        view = NodeView(addresses, number, own_site_count, free_bytes, unfit_peers, omitted)
-        workers.set_view(view)
+        cell_counts = (t.catalog.proxy_sets.count_unpublished_cells() for t in node.tasks.values())
+        reserve = MAX_VERSION_BYTES_PER_CELL * sum(cell_counts)
+        services.core.fragments.files.log.publication_bytes = reserve
+        workers.set_view(
+            NodeView(addresses, number, own_site_count, free_bytes, unfit_peers, omitted, reserve)
+        )
 
     async def poll_upload_writers() -> None:
         await gateway.measure_activity()

@@ -21,6 +21,9 @@ from petrel.protocol.teacher_files import (
 )
 from petrel.storage.blob_store import BlobKind
 
+MAX_VERSION_BYTES_PER_CELL = 5
+"""If nothing compresses: one of codes, three of residuals, and one in the two patches."""
+
 
 @dataclass(frozen=True)
 class TeacherSlice:

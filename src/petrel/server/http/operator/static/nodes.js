@@ -24,7 +24,7 @@ function formatFigures(node, now) {
   return [
     node.latest_version || null,
     node.pending_repair_count ? `${formatNumber(node.pending_repair_count)} pending` : "None",
-    `${formatNumber(node.disk_free_bytes / 1e9)} GB, ${formatNumber((100 * node.disk_free_bytes) / node.disk_total_bytes)}%`,
+    node.disk_total_bytes && `${formatNumber(node.disk_free_bytes / 1e9)} GB, ${formatNumber((100 * node.disk_free_bytes) / node.disk_total_bytes)}%`,
     formatCount(Math.floor(getSecondsBetween(now, node.certificate_expires_at) / 86400), "day"),
   ];
 }
