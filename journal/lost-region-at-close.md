@@ -78,3 +78,31 @@ After a loss at the upload peak the restart of etcd, 21 s in run 2, can still fa
 The experiment first reported the slowest site, which waited 24 s although the teacher was published 3 s after the
 kill. It has no delays between regions, and the SDK tells regions apart by their round-trip times. So five sites
 probably had both long polls in the lost region. Real regions under 15 ms apart have the same limit.
+
+## Named regions on real local nodes
+
+After [the change of the shards' assignment](bugs/displaced-node-gets-shards-without-votes.md), nine nodes in three named regions,
+70 ms apart, ran on five shared cores. The coordinator's region was lost, unless the table says otherwise. Other tenants took 3 to 5% of the machine.
+**In all 21 rounds, every site had a receipt of its round and a teacher equal to `Aggregator`'s.** No node logged an error.
+
+`benchmarks/regions.py --regions aaabbbccc --groups lost-region` has 30 sites, and its standbys may cache. `experiments/returning_nodes.py` has
+40 sites, forces a backlog so that no standby shard is cached, and allows a node 20 fetched rows per second. Each figure is one run.
+
+| Case | Program | Slowest receipt, s | Slowest teacher wait, s | Rows fetched after the close |
+|---|---|---|---|---|
+| Killed; partitioned, at the last receipt | Benchmark | 2.0; 1.4 | 5.2; 5.1 | |
+| Killed at the last receipt | Experiment | 2.7 | 11.8 | 240, which is each lost row once |
+| Partitioned at the last receipt, five times | Experiment | 2.1 to 5.6 | 10.4 to 13.0, and **21.7** once | 240 in the slowest |
+| Killed; partitioned, at the peak | Benchmark | 13.1; 14.2 | 2.9; 3.4 | |
+| Killed at the peak | Experiment | 16.3 | 4.6 | 0 |
+| The region starts again with the burst, four times | Benchmark | 2.2 to 3.4 | 3.4 to 4.0 | |
+| A whole round after 125 s without it, so that it is excluded from etcd | Experiment | 5.7 | 4.2 | 0 |
+| That region starts again with the burst | Experiment | 8.8 | 5.2 | 0 |
+| It returns at half of the receipts, and another is killed at the last | Experiment | Not timed | 11.8 | 198 |
+
+The wait of 21.7 s is unexplained. That round was published as early as the others, and its first site had the teacher after 11.5 s.
+The duration suggests a site with both long polls of 20 s in the partitioned region: a node that loses its quorum does not end the polls
+that it holds. I traced every poll in the four repeats, and the slowest site of each had one in another region.
+
+With nothing cached, the shards took 5.8 to 6.0 s, of which the experiment's limit explains 2 s. The rest passed in the fetches, through
+the testbed's one process that delays packets. I did not separate the two, so these runs say nothing about the goal of 25 s.
