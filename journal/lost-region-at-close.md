@@ -82,8 +82,8 @@ probably had both long polls in the lost region. Real regions under 15 ms apart 
 ## Named regions on real local nodes
 
 After [the change of the shards' assignment](bugs/displaced-node-gets-shards-without-votes.md), nine nodes in three named regions,
-70 ms apart, ran on five shared cores. The coordinator's region was lost, unless the table says otherwise. Other tenants took 3 to 5% of the machine.
-**In all 21 rounds, every site had a receipt of its round and a teacher equal to `Aggregator`'s.** No node logged an error.
+70 ms apart, ran on five shared cores. The coordinator's region was lost, unless the table says otherwise. Other tenants took about 4% of the machine.
+**In all 21 rounds, every site had a receipt of its round and a teacher equal to `Aggregator`'s.**
 
 `benchmarks/regions.py --regions aaabbbccc --groups lost-region` has 30 sites, and its standbys may cache. `experiments/returning_nodes.py` has
 40 sites, forces a backlog so that no standby shard is cached, and allows a node 20 fetched rows per second. Each figure is one run.

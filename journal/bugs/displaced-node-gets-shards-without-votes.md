@@ -23,7 +23,7 @@ burst leaves half of the rows on each side of its link, whoever gets the shard. 
 needs no message, but misses a standby that has restarted, and an owner that has caught up.
 
 `experiments/returning_nodes.py` has nine nodes in three regions, 40 sites and 14 shards, and limits each node to 20 fetched
-rows per second. Every teacher was checked. Each figure is one run on five shared cores, and other tenants took 5% of the machine.
+rows per second. Every teacher was checked. Each figure is one run on five shared cores, and other tenants took 4 to 5% of the machine.
 
 | Return, after this share of the receipts | Rows fetched from the close to the publication: all nodes, busiest node | Rows before the close | First teacher after, s |
 |---|---|---|---|
