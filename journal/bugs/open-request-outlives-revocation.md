@@ -19,8 +19,12 @@ had waited since.
 **Not chosen, by reasoning.** A new read after each chunk would add up to 0.4 s while reads are paced,
 and the SDK enlarges only chunks that take under 0.5 s. So for 1 s after its isolation, a node may
 still report the offset of a chunk that began earlier. That saves nothing. A poll that a new version
-releases needs no new read either: the mirror has just received every earlier revocation. An isolated
-node finishes the downloads that it had begun, as it cannot learn of a revocation.
+releases needs no new read either: the mirror has just received every earlier revocation.
+
+**Downloads on an isolated node** went on, as it cannot learn of a revocation. A download now needs a successful read
+every 5 s, which it shares with all other requests, and is aborted if none succeeds within 15 s. A read before each block
+was rejected by reasoning: every election would then cut all downloads. So an isolated node sends for at most 20 s. The
+cost is that a longer outage cuts valid downloads too, which the SDK continues with a range.
 
 **Cost.** One read per batch of expired polls, and one task per download or shared download. Neither
 was measured under load.

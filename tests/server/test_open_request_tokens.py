@@ -4,12 +4,13 @@ import time
 from contextlib import ExitStack, suppress
 from unittest.mock import Mock
 
+import psutil
 import pytest
 
 from petrel.server.http.exchange import DeferredAnswerError
 from petrel.server.http.teacher_polls import TeacherPolls
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.operator_support import SMALL_NETWORK_SETTINGS
+from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, wait_until
 from tests.admin.small_network import start_small_network
 from tests.server.api_routes import list_routes, prepare_request
 from tests.server.isolated_node import run_metadata_store
@@ -78,3 +79,27 @@ def test_revocation_ends_the_download_of_that_token_only(tmp_path):
         valid_byte_count = read_until_closed(valid)
         assert valid_byte_count > 10**6
         assert read_until_closed(revoked) < valid_byte_count / 2
+
+
+@pytest.mark.slow
+def test_node_without_a_quorum_ends_its_downloads(tmp_path):
+    """It cannot learn of a revocation. The download would otherwise last for 300 s."""
+    settings = SMALL_NETWORK_SETTINGS | {"limits.idle_timeout_seconds": 300}
+    with LocalCluster(tmp_path / "cluster", 2, 10**6, 1, settings) as cluster, ExitStack() as stack:
+        connection = stack.enter_context(RawConnection(*cluster.add_sites(["site"]), 0))
+        connection.socket.sendall(connection.encode_request("GET /v1/proxy-set/image-ids", {}))
+        assert connection.socket.recv(12) == b"HTTP/1.1 200"
+        addresses = connection.socket.getpeername(), connection.socket.getsockname()
+
+        def is_sending():
+            """The client sees the end of the connection only after it has read all bytes."""
+            sockets = psutil.net_connections("tcp")
+            return any(
+                (s.laddr, s.raddr) == addresses and s.status == "ESTABLISHED" for s in sockets
+            )
+
+        assert is_sending()
+        cluster.kill_node(1)
+
+        wait_until(lambda: not is_sending(), 60)
+        assert read_until_closed(connection) < 10**7

@@ -1,12 +1,15 @@
 """Streaming an immutable file, with ETag and Range."""
 
+import asyncio
 import re
+from contextlib import suppress
 
 from aiohttp import web
 
+from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.rpc.tasks import spawn_task
 from petrel.server.http.admission import STORE, TOKEN_SHA256
 from petrel.server.http.exchange import EXCHANGE, OpenFile, describe_response
@@ -16,6 +19,10 @@ from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_problem_response
 
 RANGE_HEADER = Parameter("Range", "header", str, "One byte range.", is_required=False)
+TOKEN_CHECK_INTERVAL_SECONDS = 5
+QUORUM_TIMEOUT_SECONDS = 15
+"""A download outlasts an election or a short recovery."""
+QUORUM_RETRY_SECONDS = 1
 
 
 def prepend_bytes(prefix: bytes, read_block: RangeReader) -> RangeReader:
@@ -72,7 +79,7 @@ async def stream_range(
     """Have the request's worker send `response`, with `part` of `file` as its body.
 
     Raises ApiError if it occurs before the first byte; a later one aborts the connection, and
-    so does the revocation of the request's token.
+    so does the revocation of the request's token, or a node's lasting failure to check it.
     """
     exchange, head = request[EXCHANGE], await describe_response(request, response)
     readers = exchange.open_files.setdefault(part.key, [])
@@ -100,10 +107,24 @@ async def _abort_revoked_downloads(request: web.Request) -> None:
         return [digest for digest in digests if snapshot.get(records.TOKENS, digest) is None]
 
     while digests:
-        await store.wait_until([records.TOKENS], list_revoked_tokens)
-        revoked_digests = list_revoked_tokens(store.snapshot)
-        digests.difference_update(revoked_digests)
-        await exchange.frontend.abort_downloads(revoked_digests)
+        read_count = store.started_read_count
+        await store.wait_until([records.TOKENS], list_revoked_tokens, TOKEN_CHECK_INTERVAL_SECONDS)
+        is_known = list_revoked_tokens(store.snapshot) or await _confirm_mirror(store, read_count)
+        if aborted_digests := list_revoked_tokens(store.snapshot) if is_known else list(digests):
+            digests.difference_update(aborted_digests)
+            await exchange.frontend.abort_downloads(aborted_digests)
+
+
+async def _confirm_mirror(store: MetadataStore, read_count: int) -> bool:
+    """Return whether a read after `read_count` succeeds in time. All downloads share one."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(QUORUM_TIMEOUT_SECONDS):
+            while True:
+                with suppress(UnavailableError):
+                    await store.read_snapshot_after(read_count)
+                    return True
+                await asyncio.sleep(QUORUM_RETRY_SECONDS)
+    return False
 
 
 def _get_range(request: web.Request, etag: str) -> slice | None:
