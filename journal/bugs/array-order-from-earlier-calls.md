@@ -34,7 +34,12 @@ missing `Petrel-Scored-Proxy-Set`.
 A first version kept that fact in memory, and only once `image_ids` had been read, so that a job could poll
 for updates. A second model broke it with `proxy-set export --round`, and with a job that read only `findings`.
 
-**Left.** The download requests of the 0.4.0 SDK equal those of 0.5.0, so a node cannot refuse them.
+**Downloads of the 0.4.0 SDK** equal those of 0.5.0, so a node cannot refuse them, and the first fix left them.
+But that SDK refuses by itself if `/v1/site` says so, in two fields that later ones ignore. After a lost history,
+`array_order` makes it refuse a changed set, and `may_have_lost_acceptance` a `.npy` file, also with a new state
+directory. Its messages advise `proxy-set accept`, whose 404 now names the upgrade. A response that it cannot
+decode was rejected, because that error names no remedy and stops its safe downloads too. The test is
+`test_download_keeps_its_order_after_a_restore_and_a_repeated_enrolment`.
 
 **Cost.** Programs that uploaded a part's array without its ID must pass it. So must a job that only polls
 the newest set, after an update that keeps the shape. A model showed that one export thus stops the running

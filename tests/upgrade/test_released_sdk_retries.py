@@ -8,7 +8,6 @@ import pytest
 from tests.client.interceptor import Exchange, Interceptor
 from tests.client.network import SiteShell, wait_for_process
 from tests.client.ordered_network import drop_receipt, start_ordered_network
-from tests.expected_failures import expect_failure
 from tests.upgrade.released_cluster import ReleasedCluster, create_predictions, select_formats
 from tests.upgrade.test_site_directories import publish_round, run_release
 
@@ -57,7 +56,6 @@ def test_upload_after_a_restore_is_refused_with_the_upgrade_step(tmp_path, relea
 
 
 @select_formats(4)
-@expect_failure("a node cannot tell the downloads of the 0.4.0 SDK from those of later ones")
 def test_download_keeps_its_order_after_a_restore_and_a_repeated_enrolment(tmp_path, release):
     def download_teacher():
         command = release.python, "-m", "petrel", "download", "--output=teacher.npy"
@@ -76,3 +74,12 @@ def test_download_keeps_its_order_after_a_restore_and_a_repeated_enrolment(tmp_p
         ordered.network.publish_round()
         download_teacher()
         assert np.corrcoef(np.load(tmp_path / "teacher.npy").flat, expected.flat)[0, 1] > 0.5
+
+        assert "the order of this site's arrays is uncertain" in download_teacher().stderr
+        remedy = "proxy-set", "accept", "--id", ordered.operator.get_proxy_set().id
+        result = wait_for_process(shell.start(release.python, "-m", "petrel", *remedy))
+        assert result.returncode == 1 and "Upgrade the Petrel SDK" in result.stderr
+        other_directory = tmp_path / "other"
+        other_directory.mkdir()
+        shell = SiteShell(other_directory, site)
+        assert "a .npy file has no image IDs" in download_teacher().stderr

@@ -92,12 +92,21 @@ class SiteInfo(msgspec.Struct, frozen=True):
         return self.rotating_salt or self.upload_salt
 
 
+class UnacceptedOrder(msgspec.Struct, frozen=True):
+    """Tells the 0.4.0 SDK that the site has not selected the set with the `id` `proxy_set`."""
+
+    proxy_set: str
+    is_accepted: bool = False
+    timestamp: int = 0
+
+
 class SiteStatus(SiteInfo, frozen=True):
     """Also what a job would otherwise ask in further requests before its upload.
 
     `receipt_signature` is that of the caller's newest receipt in the open or the previous round.
     Unless `may_have_problems`, the site's report has no lasting problem. `round_part` is the
-    `part` of the open round.
+    `part` of the open round. After a lost history, `array_order` and `may_have_lost_acceptance`
+    make the 0.4.0 SDK refuse a teacher whose order is uncertain; other clients ignore them.
     """
 
     current_proxy_set: ProxySetInfo | None = None
@@ -109,6 +118,8 @@ class SiteStatus(SiteInfo, frozen=True):
     may_have_problems: bool = True
     round_part: str | None = None
     is_task_closed: bool = False
+    array_order: UnacceptedOrder | None = None
+    may_have_lost_acceptance: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

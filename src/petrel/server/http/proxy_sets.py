@@ -17,7 +17,7 @@ from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds.queries import get_limits, get_newest_round
 from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.errors import ApiError, NotFoundError
-from petrel.protocol.messages import ProxySetInfo, Receipt, SiteStatus
+from petrel.protocol.messages import ProxySetInfo, Receipt, SiteStatus, UnacceptedOrder
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.votes import VOTE_VERSION, get_rounding_phase
 from petrel.server.blobs.receipts import ENCRYPTION_PURPOSE
@@ -105,6 +105,7 @@ class ProxySetHandlers:
         signature = latest.manifest.signature if latest else None
         round_number = get_current_round_number(self.store.snapshot)
         site_salts = self.keyring.compute_digests("upload salt", caller.name)
+        has_lost_history = self.store.snapshot.count_records(records.LOST_HISTORIES) > 0
         return SiteStatus(
             *(caller.name, self.cluster_id, approved, scored.id, phase, VOTE_VERSION),
             upload_salt=site_salts[min(site_salts)].hex(),
@@ -114,11 +115,13 @@ class ProxySetHandlers:
             proxy_set_ids=[each.id for each in self.proxy_sets.list_sets()],
             is_download_only=site.is_download_only,
             has_departed=get_site_state(site, round_number) == "departed",
-            has_lost_history=self.store.snapshot.count_records(records.LOST_HISTORIES) > 0,
+            has_lost_history=has_lost_history,
             receipt_signature=self._find_receipt_signature(caller.name),
             may_have_problems=may_have_problems,
             round_part=self.proxy_sets.get_round_part_id(),
             is_task_closed=is_task_closed(self.store.snapshot),
+            array_order=UnacceptedOrder(scored.id) if has_lost_history else None,
+            may_have_lost_acceptance=has_lost_history,
         )
 
     def _find_receipt_signature(self, site_name: str) -> str | None:

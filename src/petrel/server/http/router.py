@@ -30,6 +30,7 @@ HTTP_ERROR_CODES = {
     405: ErrorCode.METHOD_NOT_ALLOWED,
     413: ErrorCode.BODY_TOO_LARGE,
 }
+UNKNOWN_ROUTE_DETAIL = "no route has this path. Upgrade the Petrel SDK if it is older than the node"
 KEY_HOLDER = Caller("cluster key", "")
 """The caller of a route that takes a proof and no token."""
 
@@ -116,7 +117,8 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
         return create_problem_response(error)
     except web.HTTPClientError as error:
         code = HTTP_ERROR_CODES.get(error.status, ErrorCode.INVALID_REQUEST)
-        response = create_problem_response(ApiError(code, error.text or error.reason))
+        detail = UNKNOWN_ROUTE_DETAIL if error.status == 404 else error.text or error.reason
+        response = create_problem_response(ApiError(code, detail))
         if "Allow" in error.headers:
             response.headers["Allow"] = error.headers["Allow"]
         return response
