@@ -28,6 +28,11 @@ customary patient columns, or one with gaps, give a warning instead of a new ref
 A second model emptied only the positives, with ten images per positive patient, and `best/` fell from
 an AUROC of 0.96 to 0.46. The rule now also applies to each finding's positives and negatives.
 
+**An edit that removes a class.** If the table itself lost all validation positives, every checkpoint was scored 0.5
+again, and an inverted one became `best/`. Such an evaluation now replaces no score. A new checkpoint scores 0.5, so it
+does not displace a significantly better one, and all are scored again once the labels return. Refusing the table was
+rejected, because the site would stop voting. Until then `best/` does not advance, and `health.json` says so.
+
 **Cost.** A load reads the private images' cache entries twice. The record has up to 24 bytes per
 image. A site that deletes most of a finding's images must delete their rows too.
 

@@ -17,7 +17,6 @@ from petrel.learner.labels import read_label_table
 from petrel.learner.sources import find_model
 from petrel.learner.validation import select_validation_rows
 from petrel.tables.options import ColumnOptions
-from tests.expected_failures import expect_failure
 from tests.learner.inputs import FINDINGS, write_backbone, write_images, write_table
 from tests.learner.test_head_learner import create_proxy_set, create_teacher
 from tests.metadata.test_forks import create_manifest
@@ -181,7 +180,6 @@ def test_finding_without_a_positive_validation_image_is_reported(site, columns, 
     assert message in warning
 
 
-@expect_failure("without a positive validation image, every checkpoint scores 0.5")
 def test_edit_that_removes_the_validation_positives_does_not_deploy_an_inverted_model(site):
     site.restart_agent()
     site.distill_teacher()
@@ -189,8 +187,15 @@ def test_edit_that_removes_the_validation_positives_does_not_deploy_an_inverted_
     site.distill_teacher()
     if site.lineage.best == site.lineage.latest:
         pytest.fail(f"the inverted checkpoint is already the best: {site.list_scores()}")
+    labels, best = site.labels.copy(), site.lineage.best
     site.labels[select_validation_rows(site.patient_ids)] = 0
 
     site.restart_agent()
 
-    assert site.lineage.best != site.lineage.latest
+    assert site.lineage.best == best != site.lineage.latest
+    assert site.distill_teacher()[-1] == 0.5
+    assert site.lineage.best == best
+    assert any("follows the earlier scores" in each for each in site.model.warnings)
+    site.labels = labels
+    assert site.restart_agent()[-1] != 0.5
+    assert site.model.warnings == []

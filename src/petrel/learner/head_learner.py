@@ -109,7 +109,10 @@ class HeadLearner:
         if data.proxy.label_type != MULTILABEL:
             scores = compute_distributions(scores + head[-1], data.proxy.label_type)
         aurocs = compute_resampled_aurocs(scores, images.labels, images.patient_ids).tolist()
-        return DetailedEvaluation(aurocs[0], aurocs[1:], data.validation_digest, data.warnings)
+        is_validated = bool(has_both_classes(images.labels).any())
+        return DetailedEvaluation(
+            aurocs[0], aurocs[1:], data.validation_digest, data.warnings, is_validated
+        )
 
     def save(self, directory: Path) -> None:
         heads = self._get_heads()
@@ -226,8 +229,9 @@ def _list_warnings(
     is_validated = has_both_classes(validation.labels)
     if table.paths and not is_validated.any():
         warnings.append(
-            "No finding has a positive and a negative validation image, so each checkpoint scores "
-            "0.5, and best/ is the latest one without any validation. Add labelled patients."
+            "No finding has a positive and a negative validation image, so each new checkpoint "
+            "scores 0.5. Unless an earlier one has a higher score, best/ is the latest one without "
+            "any validation. Add labelled patients."
         )
     elif names := list(compress(findings, ~is_validated & ~np.isnan(table.labels).all(axis=0))):
         warnings.append(

@@ -29,10 +29,14 @@ class Evaluation:
 
 @dataclass(frozen=True)
 class DetailedEvaluation(Evaluation):
-    """The built-in learner's, whose validation data can change while the agent runs."""
+    """The built-in learner's, whose validation data can change while the agent runs.
+
+    Unless `is_validated`, that data gives every model the same score.
+    """
 
     validation_digest: str = ""
     warnings: Sequence[str] = ()
+    is_validated: bool = True
 
 
 @runtime_checkable

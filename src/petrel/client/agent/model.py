@@ -1,6 +1,7 @@
 """A learner together with its checkpoints."""
 
 import copy
+import dataclasses
 import logging
 import math
 from collections import Counter
@@ -35,6 +36,9 @@ from petrel.protocol.messages import Manifest
 SCORE_TOLERANCE = 1e-6
 DAMAGED_CHECKPOINT_REMEDY = ". If that directory is damaged, delete it; the agent then continues"
 UNUSABLE_CHECKPOINT_WARNING = "A checkpoint is excluded from best/ until it loads at a start"
+UNVERIFIED_SCORE_WARNING = (
+    "The validation labels are gone, so best/ follows the earlier scores until they return."
+)
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +69,8 @@ class CheckpointedModel:
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
         """Save the initial model, or score every checkpoint on the current validation data.
 
+        Without validation data, each keeps its score.
+
         An unusable earlier checkpoint keeps its score, and is not the best. The gain needs the
         initial checkpoint's score, so its failure is raised if another's score has changed,
         unless it is damaged: no retry would repair it. So is a read error of the best one.
@@ -73,7 +79,7 @@ class CheckpointedModel:
             return self._save_checkpoint(lineage, None)
         checkpoints: list[Checkpoint] = []
         errors = []
-        has_changed, validation_digest = False, ""
+        has_changed, has_unverified_score, validation_digest = False, False, ""
         for checkpoint in reversed(lineage.checkpoints):
             try:
                 evaluation = self._evaluate_checkpoint(checkpoint)
@@ -90,6 +96,10 @@ class CheckpointedModel:
                 checkpoints.insert(0, replace(checkpoint, is_usable=False))
                 continue
             score, validation_digest = evaluation.score, evaluation.validation_digest
+            if not evaluation.is_validated:
+                has_unverified_score |= checkpoint.score > score
+                checkpoints.insert(0, replace(checkpoint, is_usable=True))
+                continue
             if math.isclose(score, checkpoint.score, rel_tol=SCORE_TOLERANCE):
                 score = checkpoint.score
             has_changed |= score != checkpoint.score
@@ -99,6 +109,8 @@ class CheckpointedModel:
             logger.info("The checkpoints' scores have changed.")
         self._validation_digest = validation_digest
         self._checkpoint_warnings = [f"{UNUSABLE_CHECKPOINT_WARNING}: {error}" for error in errors]
+        if has_unverified_score:
+            self._checkpoint_warnings.append(UNVERIFIED_SCORE_WARNING)
         for warning in self._checkpoint_warnings:
             logger.warning("%s", warning)
         return replace(lineage, checkpoints=checkpoints)
@@ -221,7 +233,7 @@ class CheckpointedModel:
                 raise LearnerError(f"evaluate returned {score}; expected a finite number")
         details = result if isinstance(result, DetailedEvaluation) else DetailedEvaluation(0)
         self._evaluation_warnings = list(details.warnings)
-        return DetailedEvaluation(scores[0], scores[1:], details.validation_digest)
+        return dataclasses.replace(details, score=scores[0], resampled_scores=scores[1:])
 
     def _describe_model(self) -> dict[str, Any] | None:
         """A learner may use the name for another purpose, so only a JSON object counts."""
