@@ -26,8 +26,12 @@ cases. It takes ten lines, because vote version 1 shares most steps with version
 Without a connection, the round's part is unknown. The outcome is then "unknown" whenever the sent rows
 match, whatever the digest.
 
-**Left.** A record of release 0.5.0 has no digest, so it is still matched by the sent rows. A new upload
-instead would deny the original receipt to the far commoner retry of an unchanged file.
+**Records of 0.5.0** have no digest. A retry of an unchanged file and new scores for the next part then leave
+the same evidence, and need different receipts. The first fix returned the old receipt to both, which
+silently lost the new scores. A new upload for both would use the round's only upload for stale scores. The call
+is now refused once, with the round that has the earlier upload, and that resolves the record. A lasting
+error would stop a job for a whole cycle. A call that names its round is not ambiguous. The expected-to-fail
+test required both receipts without an error, which no client can give, so it now requires the error first.
 
 **Cost.** One SHA-256 over the predictions, only where a whole set is uploaded in a partial round.
 

@@ -33,7 +33,6 @@ from tests.admin.operator_support import (
 from tests.agent.test_agents import AgentSite, wait_for_uploads
 from tests.client.interceptor import Interceptor
 from tests.client.network import SiteShell, wait_for_process
-from tests.expected_failures import expect_failure
 from tests.learner import inputs
 from tests.server.raw_http import RawConnection
 
@@ -242,13 +241,7 @@ def test_scores_of_another_part_are_refused_and_a_retry_gets_its_receipt(tmp_pat
     assert run_json_command(credentials, "upload", path)["proxy_set"] == receipt.proxy_set
 
 
-@pytest.mark.parametrize(
-    "has_digest",
-    [
-        True,
-        pytest.param(False, marks=expect_failure("release 0.5.0 recorded only the part's rows")),
-    ],
-)
+@pytest.mark.parametrize("has_digest", [True, False])
 def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(
     tmp_path, cleanup, has_digest
 ):
@@ -265,8 +258,13 @@ def test_scores_that_changed_outside_an_unresolved_uploads_part_are_sent(
 
     rows, scores = whole_set.get_row_indices(client.get_round_image_ids()), first_scores.copy()
     scores[rows] = create_scores(whole_set.image_ids, 1)[rows]
+    if not has_digest:  # The call may as well be a retry of `first_scores`.
+        with pytest.raises(NotSavedError, match="for the part of round 1"):
+            client.upload_predictions(scores, on_receipt=sys.exit)
     assert client.upload_predictions(scores).round == 2
-    assert client.upload_predictions(first_scores).round == 1
+    assert (
+        client.upload_predictions(first_scores, round_number=None if has_digest else 1).round == 1
+    )
 
 
 def test_complete_body_of_a_part_has_three_free_attempts(tmp_path):

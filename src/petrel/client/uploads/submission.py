@@ -73,6 +73,16 @@ def _has_other_source(source: PredictionSource, record: UploadRecord) -> bool:
     return compute_source_digest(predictions, record.salt) != record.source_sha256
 
 
+def _lacks_source_digest(record: UploadRecord) -> bool:
+    """Release 0.5.0 identified the scores of a whole set by the rows of one part alone."""
+    return (
+        record.source_sha256 is None
+        and record.scored_set is not None
+        and parse_part_id(record.scored_set)[1].is_whole
+        and not parse_part_id(record.proxy_set)[1].is_whole
+    )
+
+
 class Submitter:
     def __init__(
         self,
@@ -165,11 +175,17 @@ class Submitter:
                 raise OutcomeUnknownError(f"{error}. {EARLIER_RUN_ADVICE}") from error
             raise NotSavedError(str(error)) from error
         receipts = []
+        ambiguous_digests = {
+            record.sha256
+            for record in records
+            if round_number is None and record.proxy_set != part_id and _lacks_source_digest(record)
+        }
 
         def report_receipt(receipt: Receipt) -> None:
             receipts.append(receipt)
             self._history.record_receipt(receipt)
-            on_receipt(receipt)
+            if receipt.sha256 not in ambiguous_digests:
+                on_receipt(receipt)
 
         def send_upload(target_round: int | None) -> Receipt:
             if isinstance(upload, PredictionError):
@@ -192,11 +208,18 @@ class Submitter:
         superseded = SupersededUploads(self._transport, self._state, site, records, report_receipt)
         try:
             with self._transport.override_retry_seconds(retry_seconds):
-                return superseded.obtain_receipt(round_number, send_upload)
+                receipt = superseded.obtain_receipt(round_number, send_upload)
         except KeyboardInterrupt as interrupt:
             if not (receipts or superseded.records or self._is_unresolved(upload)):
                 interrupt.add_note(NOT_SAVED_NOTE)
             raise
+        if receipt.sha256 in ambiguous_digests:
+            raise NotSavedError(
+                f"an earlier upload has saved these scores for the part of round {receipt.round}, "
+                "but release 0.5.0 did not record whether the other rows were equal. Nothing was "
+                "sent to the open round; upload again if the predictions are meant for it"
+            )
+        return receipt
 
     def _prepare_upload(
         self, source: PredictionSource, enrolment: Enrolment, site: SiteInfo, part_id: str | None
