@@ -14,7 +14,17 @@ The status looked at other tasks only for recoveries and keys. A node's report t
 
 The status has one problem for each other open task with an alert, an unconfirmed fork, a pause, a late round, a failing scan or a withheld finding. It reads those from the mirror; computing every task's whole status was rejected, since a dashboard polls every 5 s. A fork in any open task fails the command. Node reports and the command name the task.
 
-The finder's smaller items remain: a closed task's open round, a revoked site among the missing ones, the offered quorum's margin, the page of an unknown task, the name of a lost region, and the selector's width and focus.
+The finder's smaller items were fixed later.
+
+| Symptom | Fix |
+|---|---|
+| A closed task had an open round, a deadline and missing sites | Its last round is reported as abandoned, as sites already saw it, and the page says that the task is closed |
+| A revoked site was missing between windows | The list omits revoked sites |
+| The offered `min_contributors` equalled the voters, so one abstention withheld an image | The offer is the value for a network of that size, or what the fault budget needs if that is more |
+| An unknown task looked like a failed node | A 404 has its own page, with a link |
+| A lost region was not named | The tile of the nodes names it |
+| A phone showed two letters of the task's name | The selector has its own row |
+| Each arrow key reloaded the page and lost the focus | The page stays loaded |
 
 ## Cost
 
@@ -22,4 +32,4 @@ None measured.
 
 ## Test
 
-`tests/admin/test_task_status.py` and `tests/dashboard/test_task_commands.py`.
+`tests/admin/test_task_status.py`, `tests/dashboard/test_task_commands.py`, `tests/dashboard/test_task_pages.py`, and the last test of `tests/admin/test_gap_remedies.py`.

@@ -73,3 +73,17 @@ def test_scores_on_the_newest_set_end_the_gap_of_an_earlier_proxy_set(network):
     uploads = [(site, support.create_predictions((SHAPE[0], 3), seed)) for seed, site in sites]
     support.publish_round(operator, uploads)
     assert get_coverage(network) == [1, 1, 1]
+
+
+def test_offered_min_contributors_leaves_a_margin_for_abstentions(tmp_path):
+    settings = {"aggregation.min_contributors": 10}
+    with start_small_network(tmp_path, 1, settings) as network:
+        follow_remedy(network, "roster:roster", "config set")
+        network.operator.abandon_round(1)
+
+        def omit_images(index, values):
+            values[index::8] = np.nan
+            return values
+
+        network.publish_round(change=omit_images)
+        assert get_coverage(network) == [1, 1]

@@ -1,5 +1,6 @@
 """Synthetic operator documents, served to a page with the real files and the real problems."""
 
+import re
 from datetime import UTC, datetime, timedelta
 from pathlib import PurePath
 from urllib.parse import parse_qs, urlsplit
@@ -127,7 +128,15 @@ class MockCluster:
     def _answer_request(self, route):
         self.requested_urls.append(route.request.url)
         url = urlsplit(route.request.url)
-        if (document_path := url.path.removeprefix("/v1/admin/")) in self.failing_paths:
+        if match := re.fullmatch(r"/v1/tasks/([^/]+)(/.*)", url.path):
+            if all(task.name != match[1] for task in self.status.tasks):
+                route.fulfill(status=404, json={"detail": f"no task is named {match[1]}"})
+                return
+            self.update_status(task=match[1])
+            url = url._replace(path=f"/v1{match[2]}")
+        if url.path == "/dashboard/reachability":
+            route.fulfill(json={"node": 0, "node_count": 5, "unreachable_nodes": []})
+        elif (document_path := url.path.removeprefix("/v1/admin/")) in self.failing_paths:
             route.fulfill(status=503, json={"detail": "no node has the file"})
         elif url.path.startswith("/v1/admin/"):
             [count] = parse_qs(url.query).get("count", [VERSION_COUNT])

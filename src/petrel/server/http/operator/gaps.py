@@ -5,8 +5,13 @@ from collections import Counter
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation.inputs import compute_fault_budgets, get_trusted_vote_count
-from petrel.aggregation.network_size import MIN_CONTRIBUTORS
+from petrel.aggregation.inputs import (
+    compute_fault_budgets,
+    get_min_testable_count,
+    get_min_vote_count,
+    get_trusted_vote_count,
+)
+from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
 from petrel.metadata.records import Round
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.operator.status import FindingReport, GapReason
@@ -71,13 +76,15 @@ def describe_finding(
     remedies = [GAP_REMEDIES[reason]]
     if settings.has_classes and eligible_count >= quorum:
         detail = "An image is withheld whole if any class has too few votes that agree on it."
-    lowered = replace(settings, min_contributors=max(eligible_count, MIN_CONTRIBUTORS))
+    min_contributors = _choose_min_contributors(eligible_count, fault_budget, settings)
+    lowered = replace(settings, min_contributors=min_contributors)
     lowered_quorum = get_trusted_vote_count(upload_count, fault_budget, lowered)
     if reason == "roster" and lowered_quorum <= eligible_count:
         remedies.append(
             "Or accept less privacy: "
-            f"`petrel config set aggregation.min_contributors={eligible_count}` "
-            f"makes {eligible_count} votes a quorum from the next round on."
+            f"`petrel config set aggregation.min_contributors={min_contributors}` "
+            f"makes {lowered_quorum} votes a quorum from the next round on. An image that fewer "
+            "sites score can still be withheld."
         )
     if reason in ("abstentions", "screening"):
         if counts[NO_UPLOAD]:
@@ -92,6 +99,16 @@ def describe_finding(
     return FindingReport(
         finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy
     )
+
+
+def _choose_min_contributors(
+    eligible_count: int, fault_budget: int, settings: AggregationSettings
+) -> int:
+    """Leave a small network's margin for abstentions, unless the fault budget needs those votes."""
+    chosen = choose_network_settings(max(eligible_count, MIN_CONTRIBUTORS))
+    lowered = replace(settings, min_contributors=int(chosen["min_contributors"]))
+    min_count = get_min_vote_count(fault_budget, lowered)
+    return max(min_count, get_min_testable_count(fault_budget, lowered))
 
 
 def _count_approved(counts: Counter[str]) -> int:

@@ -190,7 +190,9 @@ class StatusHandlers:
     async def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
         report, now = reports.describe_round(snapshot, round_, self.rule), self.get_time()
         if is_task_closed(snapshot):
-            return report
+            return (
+                replace(report, state="abandoned", missing_sites=[]) if round_.is_open else report
+            )
         screening = None
         if report.awaits_screening and (
             now >= round_.deadline or has_all_receipts(snapshot, round_.number)

@@ -4,11 +4,13 @@ const REQUEST_TIMEOUT_MS = 15000;
 const REACHABILITY_TIMEOUT_MS = 3000;
 
 export class AuthorizationError extends Error {}
+export class NotFoundError extends Error {}
 
 async function fetchDocument(path, headers, timeoutMs = REQUEST_TIMEOUT_MS) {
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
   const body = await response.json();
   if (response.ok) return body;
+  if (response.status === 404) throw new NotFoundError(body.detail);
   throw [401, 403].includes(response.status) ? new AuthorizationError(body.detail) : new Error(body.detail);
 }
 

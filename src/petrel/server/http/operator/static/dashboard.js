@@ -1,11 +1,11 @@
 // Sign-in, polling and the controls. The page is public; every figure comes from the operator API.
 
-import { AuthorizationError, Session, fetchReachability } from "./api.js";
+import { AuthorizationError, NotFoundError, Session, fetchReachability } from "./api.js";
 import { createElement, updateContent } from "./dom.js";
 import { renderFindings } from "./findings.js";
 import { formatNumber, formatTime } from "./format.js";
 import { renderNodes } from "./nodes.js";
-import { getHeadline, renderOutage, renderProblems } from "./problems.js";
+import { getHeadline, renderOutage, renderProblems, renderUnknownTask } from "./problems.js";
 import { renderRound } from "./round.js";
 import { SITE_FILTERS, joinSites, renderSites } from "./sites.js";
 import { renderPrivacy, renderSummary } from "./summary.js";
@@ -74,7 +74,8 @@ function showPage(outage) {
   select("#figures").hidden = !status;
   select("#figures").classList.toggle("stale", Boolean(outage));
   document.title = `${outage ? "No status" : getHeadline(documents)} – Petrel`;
-  updateContent("#problems", outage ? renderOutage(outage, status, receivedAt) : renderProblems(documents));
+  if (outage?.isTaskUnknown) updateContent("#problems", renderUnknownTask(outage.message));
+  else updateContent("#problems", outage ? renderOutage(outage, status, receivedAt) : renderProblems(documents));
   if (!status) return;
   updateContent("#cluster", `Cluster ${status.cluster_id}`);
   updateContent("#updated", `Updated ${formatTime(status.server_time)}`);
@@ -105,7 +106,7 @@ async function pollCluster() {
     if (error instanceof AuthorizationError && number === pollNumber) {
       return switchToken(null, `Sign-in failed: ${error.message}.`);
     }
-    outage = { message: error.message, reachability: await fetchReachability() };
+    outage = { message: error.message, isTaskUnknown: error instanceof NotFoundError, reachability: await fetchReachability() };
   } finally {
     isPending = false;
     clearTimeout(probeTimer);
@@ -115,11 +116,13 @@ async function pollCluster() {
   showPage(outage);
 }
 
+const createSession = (token) => new Session(token, new URLSearchParams(location.search).get("task"));
+
 // A null token signs out.
 function switchToken(token, errorMessage = "") {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
-  session = token && new Session(token, new URLSearchParams(location.search).get("task"));
+  session = token && createSession(token);
   documents = null;
   document.title = "Petrel";
   select("main").hidden = select("#task").hidden = true;
@@ -129,6 +132,20 @@ function switchToken(token, errorMessage = "") {
   select("#error").textContent = errorMessage;
   if (!token) select("#token").focus();
   pollCluster();
+}
+
+// The page stays loaded, so the selector keeps the focus.
+function switchTask() {
+  if (!session) return;
+  session = createSession(sessionStorage.getItem(TOKEN_KEY));
+  documents = selectedVersion = null;
+  select("main").hidden = true;
+  pollCluster();
+}
+
+function selectTask({ target }) {
+  history.pushState(null, "", `?task=${encodeURIComponent(target.value)}`);
+  switchTask();
 }
 
 function signIn(event) {
@@ -159,7 +176,8 @@ function limitSites(limit) {
 const listen = (selector, type, listener) => select(selector).addEventListener(type, listener);
 listen("#sign-in", "submit", signIn);
 listen("#sign-out", "click", () => switchToken(null));
-listen("#task", "change", ({ target }) => (location.search = `?task=${target.value}`));
+listen("#task", "change", selectTask);
+window.addEventListener("popstate", switchTask);
 listen("#problems", "click", copyCommand);
 listen("#trend-finding", "change", showTrends);
 listen("#version-count", "change", pollCluster);

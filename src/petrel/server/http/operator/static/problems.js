@@ -103,6 +103,11 @@ function describeOutage({ reachability, message }, ownNode) {
   };
 }
 
+export function renderUnknownTask(message) {
+  const link = createElement("a", { href: "/dashboard" }, "Open the default task");
+  return renderVerdict("warning", "Unknown task", [`${message}. `, link]);
+}
+
 // `status` is the last one that arrived, at the browser's time `receivedAt`; both may be undefined.
 export function renderOutage(outage, status, receivedAt) {
   const nodes = status?.nodes ?? [];

@@ -22,9 +22,15 @@ function describeOpenRound({ round, pause, next_round_opens_at: opensAt, server_
   return ["Open", null, deadline, outlook];
 }
 
+export const findClosedTask = ({ task, tasks }) => tasks.find((each) => each.name === task && each.closed_at);
+
 // Returns the state's name, its tone if it is abnormal, a line on its timing, and what follows.
 export function describeRound(status) {
   const { round, server_time: now } = status;
+  const closedTask = findClosedTask(status);
+  if (closedTask) {
+    return ["Task closed", null, `Closed ${formatOffset(closedTask.closed_at, now)}`, "The task is closed, so it has no further rounds."];
+  }
   switch (round.state) {
     case "open":
       return describeOpenRound(status);
@@ -51,18 +57,20 @@ function renderProgress(round) {
   );
 }
 
-function listLastAbsentees({ sites, last_round: lastRound }) {
+function listLastAbsentees({ sites, last_round: lastRound }, enrolments) {
+  const revokedNames = new Set(enrolments.filter((site) => site.state === "revoked").map((site) => site.name));
   const isAbsent = (history) => history.last_round === lastRound && history.last_upload_round !== lastRound;
-  return sites.filter(isAbsent).map((history) => history.name);
+  return sites.filter(isAbsent).map((history) => history.name).filter((name) => !revokedNames.has(name));
 }
 
 // Before its window, a round lacks no site yet, so the card names those that missed the last one.
-export function renderRound({ status, siteHistories }) {
+export function renderRound({ status, sites, siteHistories }) {
   const { round, unpublished_rounds: unpublishedRounds } = status;
-  if (!round.enrolled_count) return createNote("No site is enrolled in this round.");
   const [, , , outlook] = describeRound(status);
+  if (findClosedTask(status)) return createNote(outlook);
+  if (!round.enrolled_count) return createNote("No site is enrolled in this round.");
   const isScheduled = Boolean(status.next_round_opens_at);
-  const missing = isScheduled ? listLastAbsentees(siteHistories) : round.missing_sites;
+  const missing = isScheduled ? listLastAbsentees(siteHistories, sites) : round.missing_sites;
   const scope = isScheduled ? ` in round ${siteHistories.last_round}` : "";
   const suspended = round.suspended_upload_count ? ` Of those, ${round.suspended_upload_count} are suspended and do not count.` : "";
   const counts = `${formatNumber(round.upload_count)} of ${formatCount(round.enrolled_count, "site")}`;

@@ -2,6 +2,7 @@
 
 import { createBlock, createElement, createNote, createSpan, createState, createTable } from "./dom.js";
 import { formatCount, formatNumber } from "./format.js";
+import { findClosedTask } from "./round.js";
 
 const SHOWN_ROUND_COUNT = 24;
 // A tone, a label and an explanation for each category that is worth a remark.
@@ -49,7 +50,7 @@ function listRemarks(categories, findings, history) {
 
 // Sites that need attention come first, and those that have left last.
 export function joinSites({ status, sites, categories, siteHistories }) {
-  const missingNames = new Set(status.round.missing_sites);
+  const missingNames = new Set(findClosedTask(status) ? [] : status.round.missing_sites);
   const categoryRows = new Map(Object.entries(categories.sites));
   const histories = new Map(siteHistories.sites.map((history) => [history.name, history]));
   const rows = sites.map((site) => {
@@ -72,8 +73,9 @@ function renderState({ state, first_round: firstRound, last_round: lastRound }) 
   return state === "revoked" ? "Revoked" : "Active";
 }
 
-function renderUpload({ site, isEnrolled, isMissing }, { round, next_round_opens_at: opensAt }) {
-  if (!isEnrolled || site.first_round > round.round) return null;
+function renderUpload({ site, isEnrolled, isMissing }, status) {
+  const { round, next_round_opens_at: opensAt } = status;
+  if (!isEnrolled || findClosedTask(status) || site.first_round > round.round) return null;
   return isMissing ? createState("neutral", opensAt ? "Not yet" : "Missing") : createState("good", "Uploaded");
 }
 

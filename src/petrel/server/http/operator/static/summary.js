@@ -2,12 +2,15 @@
 
 import { createBlock, createNote, createState, createTable } from "./dom.js";
 import { formatCount, formatEpsilon, formatOffset } from "./format.js";
-import { describeRound } from "./round.js";
+import { describeRound, findClosedTask } from "./round.js";
 
-function describeRegions(regions) {
+function describeRegions(regions, nodes) {
   if (regions.length < 2) return "";
+  const unreachable = new Set(nodes.filter((node) => node.state === "unreachable").map((node) => node.index));
+  const lostRegions = regions.filter((region) => region.nodes.every((index) => unreachable.has(index)));
+  const losses = lostRegions.map((region) => `; region ${region.name} is down`).join("");
   const names = regions.filter((region) => !region.survives_loss).map((region) => region.name);
-  return names.length ? `; needs ${names.join(", ")}` : ", or of any region";
+  return names.length ? `${losses}; needs ${names.join(", ")}` : `, or of any region${losses}`;
 }
 
 function describeNodes({ nodes, regions, fault_tolerance: faultTolerance }, outage) {
@@ -15,7 +18,7 @@ function describeNodes({ nodes, regions, fault_tolerance: faultTolerance }, outa
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const margin = faultTolerance - nodes.filter((node) => node.state !== "ready" && !node.is_joining).length;
   const note = margin > 0 ? `Tolerates the loss of ${formatCount(margin, "node")}` : "No node may fail";
-  return [`${readyCount} of ${nodes.length} ready`, readyCount < nodes.length && "warning", note + describeRegions(regions)];
+  return [`${readyCount} of ${nodes.length} ready`, readyCount < nodes.length && "warning", note + describeRegions(regions, nodes)];
 }
 
 function describeTeacher({ latest_teacher: teacher, server_time: now }) {
@@ -27,7 +30,7 @@ export function renderSummary({ status, privacy }, outage) {
   const epsilon = privacy ? `ε = ${formatEpsilon(privacy.tiers[0].cumulative_epsilon)}` : "None yet";
   const { round, upload_count: uploadCount, enrolled_count: siteCount } = status.round;
   const tiles = [
-    [`Round ${round}: ${uploadCount} of ${siteCount} uploads`, ...describeRound(status)],
+    [findClosedTask(status) ? "Rounds" : `Round ${round}: ${uploadCount} of ${siteCount} uploads`, ...describeRound(status)],
     ["Teacher", ...describeTeacher(status)],
     ["Nodes", ...describeNodes(status, outage)],
     ["Privacy loss", epsilon, null, "Per value, worst case"],
