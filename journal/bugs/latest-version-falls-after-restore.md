@@ -15,10 +15,12 @@ including labels that the lost history had retracted. A 503 for the SDK too woul
 **Cost.** Other clients have no latest version until the next publication, even if nothing was lost. The manual's curl
 loop waits for that publication anyway.
 
-**Open.** A closed task never publishes again, so it serves its latest version once the recovery is confirmed. That
-version is older if the task published and closed after the backup. The records do not distinguish that case, and a
-permanent 503 would affect every closed task.
+**Closed tasks.** These never publish again, so the first fix served their latest version once the recovery was
+confirmed. That version was older if the task had published and closed after the backup. A permanent 503 for every closed
+task was rejected. The closure now records the highest version that the task's rounds can have, in etcd and in the
+cluster directory, and a recovery repeats it with that number. Only a task below that number keeps the 503. A task that
+is first closed after a recovery, without having published since, counts as one, because its lost versions are unknown.
 
-**Tests.** `tests/admin/test_latest_version.py`. Its first three tests fail on 0.5.0, and the last is expected to fail.
+**Tests.** `tests/admin/test_latest_version.py`. Its first three tests fail on 0.5.0, and the two with a lost version of a closed task failed on the first fix.
 The restore in `tests/faults/test_several_tasks.py` ended with plain reads of the latest version, which this fix refuses.
 It now requires the 503 on every node and in every task, and then makes the same reads with the SDK's `User-Agent`.

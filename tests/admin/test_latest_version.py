@@ -12,7 +12,6 @@ from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import SITE_INDICES, start_small_network
 from tests.admin.task_network import TaskNetwork
-from tests.expected_failures import expect_failure
 from tests.server.raw_http import RawConnection
 
 pytestmark = pytest.mark.slow
@@ -80,7 +79,13 @@ def test_closed_task_has_its_latest_version_once_a_restore_is_confirmed(network)
     assert read_latest_version(network, task="chest") == 1
 
 
-@expect_failure("a closed task publishes no version above those that a restore has lost")
+def test_status_of_a_closed_task_has_no_open_round(network):
+    with TaskNetwork(network, "chest"):
+        run_operator_command(network, "task", "close", "chest")
+    output = run_operator_command(network, "status", "--task=chest")
+    assert "Round 2: abandoned" in output and "Deadline" not in output and "Missing" not in output
+
+
 def test_task_that_closed_after_the_backup_reports_no_older_version(network):
     with TaskNetwork(network, "chest") as chest:
         chest.publish_round()
@@ -92,3 +97,25 @@ def test_task_that_closed_after_the_backup_reports_no_older_version(network):
     run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
 
     assert read_latest_version(network, task="chest") != 1
+
+
+@pytest.mark.parametrize("recovery", ["restore", "rollback"])
+def test_only_a_closed_task_that_lost_a_version_has_no_latest_version(network, recovery):
+    with TaskNetwork(network, "chest") as chest, TaskNetwork(network, "skin") as skin:
+        chest.publish_round()
+        skin.publish_round()
+        create_backup(network) if recovery == "restore" else copy_disks(network.cluster)
+        chest.publish_round()
+    tasks = "chest", "skin"
+    for task in tasks:
+        run_operator_command(network, "task", "close", task)
+
+    restore_backup(network) if recovery == "restore" else roll_back_disks(network.cluster)
+    if recovery == "rollback":
+        run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+    for task in tasks:
+        confirmation = ("round", "resume", "--confirm-repeated")
+        command = confirmation if recovery == "restore" else ("teacher", "acknowledge-fork")
+        run_operator_command(network, *command, "--task", task)
+
+    assert [read_latest_version(network, task=task) for task in tasks] == [None, 1]

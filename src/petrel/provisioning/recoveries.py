@@ -27,7 +27,7 @@ from petrel.protocol.recovery.privacy_events import (
     select_spending_settings,
 )
 from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
-from petrel.protocol.recovery.task_records import has_task_closure, read_lost_tasks
+from petrel.protocol.recovery.task_records import read_lost_tasks, read_task_closure
 from petrel.protocol.tasks import get_task_directory
 from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
@@ -132,7 +132,7 @@ def acknowledge_fork(
     tasks = client.list_tasks()
     lost_tasks = read_lost_tasks(cluster_path, [task.name for task in tasks])
     for task in tasks:
-        if task.closed_at is None and has_task_closure(cluster_path, task.name):
+        if task.closed_at is None and read_task_closure(cluster_path, task.name) is not None:
             client.close_task(task.name)
     lost = client.acknowledge_fork(msgspec.structs.replace(request, lost_tasks=lost_tasks))
     _record_acknowledgement(cluster_path, client, report.marks)

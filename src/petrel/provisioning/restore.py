@@ -30,7 +30,7 @@ from petrel.protocol.recovery.backups import split_file_name
 from petrel.protocol.recovery.forks import HighWaterMarks, LostHistory
 from petrel.protocol.recovery.privacy_events import PrivacyEvent, read_privacy_events
 from petrel.protocol.recovery.revoked_tokens import read_revoked_tokens
-from petrel.protocol.recovery.task_records import has_task_closure, read_lost_tasks
+from petrel.protocol.recovery.task_records import read_lost_tasks, read_task_closure
 from petrel.protocol.settings import flatten_settings
 from petrel.protocol.tasks import get_task_directory
 from petrel.provisioning import cluster_directory, key_files, node_changes, recoveries
@@ -170,8 +170,12 @@ def prepare_restore(
     lost_tasks = read_lost_tasks(cluster_path, list_task_names(snapshot))
     charge_lost_tasks(changes, lost_tasks, metadata.created_at, now, lost_round_count)
     for name, task in snapshot.get_all(records.TASKS).items():
-        if task.closed_at is None and has_task_closure(cluster_path, name):
-            changes.put(records.TASKS, name, msgspec.structs.replace(task, closed_at=now))
+        if (
+            task.closed_at is None
+            and (version := read_task_closure(cluster_path, name)) is not None
+        ):
+            closed = msgspec.structs.replace(task, closed_at=now, last_version=version)
+            changes.put(records.TASKS, name, closed)
     tasks = {
         view.snapshot.task: _prepare_task(
             BackupDirectory(storage, view.snapshot.task),

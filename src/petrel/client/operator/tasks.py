@@ -5,7 +5,8 @@ from petrel.client.proxy_set import download_proxy_set
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.names import normalize_name
 from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
-from petrel.protocol.recovery.task_records import record_task_closure
+from petrel.protocol.recovery.task_records import read_task_closure, record_task_closure
+from petrel.protocol.tasks import check_task_name
 
 
 class TaskCalls(OperatorSession):
@@ -14,8 +15,10 @@ class TaskCalls(OperatorSession):
 
     def close_task(self, name: str) -> TaskDetails:
         """Abandon the task's open round, and refuse its uploads for ever."""
-        task = self._post("tasks/close", TaskSelection(name), TaskDetails)
-        record_task_closure(self.get_cluster_directory(), name)
+        cluster_path = self.get_cluster_directory()
+        last_version = read_task_closure(cluster_path, check_task_name(name))
+        task = self._post("tasks/close", TaskSelection(name, last_version), TaskDetails)
+        record_task_closure(cluster_path, name, max(task.last_version, last_version or 0))
         return task
 
     def list_lost_tasks(self) -> dict[str, float]:

@@ -10,15 +10,20 @@ from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.access.enrolment import read_newest_round
 from petrel.metadata.cluster.task_views import list_task_transactions
-from petrel.metadata.recovery.high_water_marks import get_current_privacy
+from petrel.metadata.recovery.high_water_marks import get_current_privacy, get_next_version
 from petrel.metadata.recovery.lost_changes import is_recovery_unconfirmed
 from petrel.metadata.rounds import transitions
-from petrel.metadata.rounds.queries import RoundRule, get_expected_sites, get_newest_round
-from petrel.metadata.teachers.publication import get_latest_teacher
+from petrel.metadata.rounds.queries import (
+    RoundRule,
+    get_expected_sites,
+    get_newest_round,
+    list_backlog,
+)
+from petrel.metadata.teachers.publication import get_latest_teacher, get_latest_version
 from petrel.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from petrel.protocol.label_types import LABEL_SETTINGS, apply_label_type
 from petrel.protocol.operator.access import KeyGeneration
-from petrel.protocol.operator.tasks import NewTask, TaskDetails
+from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
 from petrel.protocol.settings import (
     Settings,
     apply_new_values,
@@ -63,9 +68,10 @@ def add_task(
 
 
 def close_task(
-    transaction: Transaction, name: str, rule: RoundRule, actor: str, now: datetime
+    transaction: Transaction, request: TaskSelection, rule: RoundRule, actor: str, now: datetime
 ) -> None:
     """Abandon the open round, and refuse uploads for ever. Idempotent. Raises ApiError."""
+    name = request.name
     if name == DEFAULT_TASK:
         raise ConflictError("the default task cannot be closed; `petrel round pause` stops it")
     if (task := transaction.get(records.TASKS, check_task_name(name))) is None:
@@ -73,8 +79,20 @@ def close_task(
     if task.closed_at is None:
         view = transaction.select_task(name)
         transitions.abandon_round(view, read_newest_round(view).number, rule, actor, now)
-        transaction.put(records.TASKS, name, replace(task, closed_at=now))
+        last_version = _bound_last_version(view.snapshot, request.last_version)
+        transaction.put(
+            records.TASKS, name, replace(task, closed_at=now, last_version=last_version)
+        )
         record_action(transaction, now, actor, "task.close", task=name)
+
+
+def _bound_last_version(snapshot: Snapshot, recorded_version: int | None) -> int:
+    """Without `recorded_version`, any lost history may have published in the task."""
+    backlog_count = len(list_backlog(snapshot))
+    last_version = get_next_version(snapshot) - 1 + backlog_count
+    if recorded_version is None:
+        return last_version + (snapshot.get(records.FORK) is not None)
+    return max(recorded_version, last_version if backlog_count else get_latest_version(snapshot))
 
 
 def describe_task(snapshot: Snapshot) -> TaskDetails:
@@ -98,6 +116,7 @@ def describe_task(snapshot: Snapshot) -> TaskDetails:
         privacy.cumulative_rho + privacy.unconfirmed_rho if privacy else 0.0,
         [generation.signing_key for generation in (snapshot.get(records.KEYS) or [])[1:]],
         snapshot.get(records.FORK) is not None,
+        task.last_version if task else 0,
     )
 
 

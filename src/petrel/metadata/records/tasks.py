@@ -13,6 +13,8 @@ class Task(Struct, frozen=True):
 
     first_proxy_set: FirstProxySet
     closed_at: datetime | None = None
+    last_version: int = 0
+    """No round of the closed task has a higher version, in any history. 0.5.0 did not record it."""
 
 
 TASKS = Table("task-list", Task, "cluster")

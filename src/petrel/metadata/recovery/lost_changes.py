@@ -5,7 +5,6 @@ from itertools import pairwise
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.proxy_sets.updates import list_proxy_sets, select_used_sets
 from petrel.metadata.rounds.queries import (
     get_finding_keys,
@@ -99,15 +98,15 @@ def is_recovery_unconfirmed(snapshot: Snapshot) -> bool:
 def may_lack_versions(snapshot: Snapshot) -> bool:
     """Whether a reader may have seen a version above the latest one, in a lost history.
 
-    A closed task publishes nothing more, so its latest version is final once that is confirmed.
+    A closed task publishes nothing more, so its closure has recorded how far its versions go.
     """
     if snapshot.get(records.FORK) is not None:
         return True
-    if is_task_closed(snapshot) and not (
-        is_recovery_unconfirmed(snapshot) or list_backlog(snapshot)
-    ):
-        return False
     latest_version = snapshot.get(records.LATEST_VERSION) or 0
+    task = snapshot.get(records.TASKS, snapshot.task)
+    is_complete = task and task.closed_at and task.last_version <= latest_version
+    if is_complete and not (is_recovery_unconfirmed(snapshot) or list_backlog(snapshot)):
+        return False
     histories = snapshot.get_all(records.LOST_HISTORIES).values()
     return any(lost.last_version > latest_version for lost in histories)
 

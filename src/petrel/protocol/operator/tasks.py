@@ -33,7 +33,10 @@ class NewTask(Request, frozen=True):
 
 
 class TaskSelection(Request, frozen=True):
+    """`last_version` is that of an earlier closure, which a rollback has undone."""
+
     name: str
+    last_version: Annotated[int, Meta(ge=0, le=2**53)] | None = None
 
 
 class TaskEnrolment(Request, frozen=True):
@@ -47,6 +50,7 @@ class TaskDetails(Struct, frozen=True):
     """`round` is the open one, and `site_count` counts the sites that it expects.
 
     `needs_recovery`: a fork or a restore awaits an operator. `cumulative_rho` is the privacy loss.
+    No round of a closed task has a version above `last_version`.
     """
 
     name: str
@@ -61,6 +65,7 @@ class TaskDetails(Struct, frozen=True):
     cumulative_rho: float
     successor_keys: list[SigningKey]
     has_fork: bool = False
+    last_version: int = 0
 
     def describe_state(self) -> str:
         if self.needs_recovery:

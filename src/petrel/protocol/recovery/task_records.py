@@ -12,18 +12,25 @@ from petrel.protocol.tasks import TASK_NAME_PATTERN, TASKS_DIRECTORY, get_task_d
 CLOSURE_FILE = "closed"
 
 
-def record_task_closure(cluster_path: Path, task: str) -> None:
+def record_task_closure(cluster_path: Path, task: str, last_version: int) -> None:
     """Raises CredentialsError."""
     directory = get_task_directory(cluster_path, task)
     try:
         create_directory(directory)
-        replace_private_file(directory / CLOSURE_FILE, b"")
+        replace_private_file(directory / CLOSURE_FILE, b"%d\n" % last_version)
     except OSError as error:
         raise CredentialsError(f"cannot write {directory}: {error}; repeat the command") from error
 
 
-def has_task_closure(cluster_path: Path, task: str) -> bool:
-    return (get_task_directory(cluster_path, task) / CLOSURE_FILE).exists()
+def read_task_closure(cluster_path: Path, task: str) -> int | None:
+    """Return the `last_version` of the task, or None if it is open. Raises CredentialsError."""
+    path = get_task_directory(cluster_path, task) / CLOSURE_FILE
+    try:
+        return int(path.read_bytes())
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError) as error:
+        raise CredentialsError(f"cannot read the version number in {path}: {error}") from error
 
 
 def read_lost_tasks(

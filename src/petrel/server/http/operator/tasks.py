@@ -37,5 +37,5 @@ class TaskHandlers:
     @operator_route("POST", "tasks/close")
     async def close_task(self, caller: Caller, body: TaskSelection) -> TaskDetails:
         """Abandon a task's open round, and refuse its uploads for ever. Its versions stay."""
-        await self.actions.run_action(caller, tasks.close_task, body.name, self.rule)
+        await self.actions.run_action(caller, tasks.close_task, body, self.rule)
         return tasks.describe_task(self.store.snapshot.select_task(body.name))
