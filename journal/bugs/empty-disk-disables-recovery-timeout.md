@@ -8,6 +8,8 @@
 
 **Fix.** Only the nodes with current logs must have it. They are at least a quorum.
 
-**Cost.** None. A node with a current log that was down when the timeout was set still lacks it, and so still disables it until that node has served. Its file does not differ from that of a node which saw the timeout unset.
+**The same mistake elsewhere.** A node that was down when the timeout was set also disabled it, because its file equalled that of a node which had seen the timeout unset. The file now has the revision of the settings, and the newest one decides. Files of earlier releases have none, so they must all agree, as before.
 
-**Test.** `test_empty_disk_does_not_disable_the_recovery_timeout` in `tests/metadata/test_absent_nodes.py`.
+**Cost.** One write after each change of the settings. If only silent nodes have seen the timeout unset, it still applies; a node that had missed both changes used to prevent that by chance.
+
+**Test.** `test_empty_disk_does_not_disable_the_recovery_timeout` and `test_recovery_timeout_follows_the_newest_settings` in `tests/metadata/test_absent_nodes.py`.

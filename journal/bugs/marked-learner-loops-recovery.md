@@ -12,4 +12,8 @@
 
 **What remains.** If the learner's log is higher than every voter's, each recovery still selects it, because it may be a promoted member that alone holds a commit. That needs an outage at the promotion, and a leader whose last entry is unsynced or whose disk is faulty. Stopping the learner's node and declaring it lost ends the outage. This has not been reproduced.
 
+**A failed attempt.** Omitting a learner's log after its first failed start elects a leader in that state, but the model then finds a lost commit in 10 of its 11 scenarios: a promoted member can fail to start for another reason. Searching the logs for the promotion's entry was not built. It would settle the case in which no voter has that entry, but not the one in which a voter has it and the learner has later entries.
+
+**A declaration that adds no vote.** If the rejoining node and a second one both had empty disks, declaring only the first lost completed the count of votes, although its voter was detached. Recoveries then repeated without a message. After two failed starts, a declared node no longer counts while another empty node is undeclared, and the status names that one. On four real members, the message, the second declaration and the recovery took 137 s with the default backoff, so `tests/metadata/test_outage_reasons.py` tests only the rule.
+
 **Tests.** `test_recovery_omits_a_learner_that_shares_the_highest_log` in `tests/metadata/test_interrupted_rejoins.py`. `tests/metadata/test_rejoin_model.py` now also requires an election when only the leader and the learners have the last entry, and marks the remaining case as expected to fail.

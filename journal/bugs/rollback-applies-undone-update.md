@@ -15,8 +15,21 @@ Pausing in every case was rejected, because each repeated withdrawal would then 
 **The same mistake elsewhere.** An open round with receipts keeps its number, but it closed on schedule during the fork,
 and the next round applied the update. It now stays open while a fork is recorded and an update is pending.
 
-**Cost.** One confirmation, if the pending withdrawal was never undone. A round that closes before any evidence has
-arrived still applies the update.
+**Cost.** One confirmation, if the pending withdrawal was never undone.
+
+**A close before the evidence.** Only the publication waited for the witness, so a round that was due in the copy closed
+and applied the update while the witness was being read. A close with a pending update now waits too, for at most 15 s
+after a start. Waiting for a successful read was rejected, because an outage of the bucket must stop no round.
+`test_round_with_a_pending_update_waits_for_the_witness` fails without the wait.
+
+Without a witness, the restored machines have exactly the state of machines that were switched off at the time of the
+copy, and those must apply the update. So the evidence now takes it back: if the open round has no receipt, and opened
+with a new set after the lost document was signed, its replacement has the previous round's set, and the update is
+pending again. An SDK site presents its evidence before it uploads.
+
+**What remains.** A round with a receipt keeps its set, because that receipt must count and names the set. A site without
+the lost document can thus still make the update final, and so can an acknowledgement without a document. The last test of
+`tests/admin/test_repeated_updates.py` has both outcomes.
 
 **Tests.** In `tests/admin/test_repeated_updates.py`, the unpaused case of
 `test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement` and the two tests after it fail on 0.5.0.

@@ -17,6 +17,7 @@ from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_changes import CONFIRM, abandon_open_round
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.expected_failures import expect_failure
 from tests.metadata.test_schedule import create_round
 
 pytestmark = pytest.mark.slow
@@ -213,3 +214,29 @@ def test_round_with_a_pending_update_stays_open_during_a_fork(network):
     run_operator_command(network, "teacher", "acknowledge-fork")
     wait_until(lambda: network.operator.get_round(2).teacher_version)
     assert network.operator.get_proxy_set().image_count == len(OLD_IDS)
+
+
+@pytest.mark.parametrize(
+    "has_upload",
+    [False, pytest.param(True, marks=expect_failure("a round with a receipt keeps its proxy set"))],
+)
+def test_update_that_a_close_applies_before_the_evidence_can_be_undone(network, has_upload):
+    network.upload_round()
+    update_proxy_set(network, OLD_IDS[100:])
+    copy_disks(network.cluster)
+    update_proxy_set(network, OLD_IDS)
+    network.close_round(2)
+    lost = network.operator.list_teachers(1)[0]
+    roll_back_disks(network.cluster)
+    network.close_round(2)
+    if has_upload:
+        network.upload_round([0])
+    with pytest.raises(ProblemError, match="history_forked"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    update_proxy_set(network, OLD_IDS)
+
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    network.publish_round()
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS)
+    assert network.operator.list_teachers(1)[0].coverage == [1, 1]

@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -16,6 +18,8 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
 from tests.admin.test_object_storage import configure_witness, server, store  # noqa: F401
+from tests.admin.test_proxy_set_recovery import update_proxy_set
+from tests.admin.test_proxy_set_update import OLD_IDS
 from tests.object_store import ACCESS_KEY, BUCKET, SECRET_KEY
 
 pytestmark = pytest.mark.slow
@@ -119,3 +123,25 @@ def test_witness_proves_each_rollback_of_a_task_that_has_not_switched_its_key(st
             network.cluster.kill_node(0)
             network.cluster.start_node(0)
             run_operator_command(network, "status", "--wait", 120)
+
+
+def test_round_with_a_pending_update_waits_for_the_witness(store, tmp_path):  # noqa: F811
+    with start_small_network(tmp_path, 1, {"round.period_seconds": 0}) as network:
+        configure_witness(network.cluster)
+        network.upload_round()
+        update_proxy_set(network, OLD_IDS[100:])
+        copy_disks(network.cluster)
+        update_proxy_set(network, OLD_IDS)
+        network.close_round(1)
+        wait_for_manifest(store, network, "default")
+
+        store.process.send_signal(signal.SIGSTOP)
+        try:
+            roll_back_disks(network.cluster)
+            network.operator.revoke_sites(["absent"])  # Every remaining site has a receipt.
+            time.sleep(2)
+        finally:
+            store.process.send_signal(signal.SIGCONT)
+
+        wait_until(lambda: network.operator.get_status().fork)
+        assert network.operator.get_current_round().round == 1

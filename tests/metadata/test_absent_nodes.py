@@ -7,7 +7,7 @@ import pytest
 from petrel.etcd.supervisor import member_rules, messages, wal
 from petrel.etcd.supervisor.absence_rules import Admission
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from petrel.etcd.supervisor.member_directory import MemberDirectory
+from petrel.etcd.supervisor.member_directory import MemberDirectory, RecoveryTimeout
 from tests.metadata.member_cluster import MemberCluster, delete_reference_files, retry_request
 
 pytestmark = pytest.mark.slow
@@ -145,7 +145,7 @@ async def test_empty_disk_does_not_disable_the_recovery_timeout(tmp_path):
     async with MemberCluster(tmp_path, 5) as cluster:
         await cluster.write_receipts(0)
         for supervisor in cluster.supervisors.values():
-            await supervisor.store_recovery_timeout(2)
+            await supervisor.store_recovery_timeout(2, 1)
         await cluster.kill(*cluster.indices)
         cluster.erase_disk(3)
         cluster.start(0, 1, 2, 3)
@@ -155,17 +155,40 @@ async def test_empty_disk_does_not_disable_the_recovery_timeout(tmp_path):
 async def test_recovery_timeout_applies_only_if_every_node_has_it(tmp_path):
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.write_receipts(0)
-        await cluster.supervisors[0].store_recovery_timeout(0.001)
+        await cluster.supervisors[0].store_recovery_timeout(0.001, 0)
         await cluster.kill(0, 1, 2)
         cluster.start(0, 1)
         for index in (0, 1):
             await cluster.wait_for_status(index, "nodes [2] do not answer and may")
 
-        await cluster.supervisors[1].store_recovery_timeout(2)
+        await cluster.supervisors[1].store_recovery_timeout(2, 0)
 
         await cluster.check_receipts()
         cluster.start(2)
         await cluster.check_receipts()
+
+
+async def test_recovery_timeout_follows_the_newest_settings(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        await cluster.supervisors[0].store_recovery_timeout(0.001, 1)
+        await cluster.supervisors[1].store_recovery_timeout(None, 2)
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1)
+        for index in (0, 1):
+            await cluster.wait_for_status(index, "nodes [2] do not answer and may")
+
+        await cluster.supervisors[0].store_recovery_timeout(2, 3)
+        await cluster.kill(0)
+        cluster.start(0)
+
+        await cluster.check_receipts()
+
+
+def test_recovery_timeout_of_release_0_5_is_read(tmp_path):
+    (tmp_path / "timeout.json").write_text("5.0")
+    directory = MemberDirectory(tmp_path, tmp_path / "bootstrap-token")
+    assert directory.read_recovery_timeout() == RecoveryTimeout(5, 0)
 
 
 async def test_recovery_prefers_a_returning_node_to_one_with_a_full_disk(

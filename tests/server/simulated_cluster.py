@@ -77,7 +77,7 @@ class ServingSupervisor(IntactMember):
 
     list_awaited_nodes = list_process_ids = list_absent_nodes
 
-    async def store_recovery_timeout(self, timeout_seconds):
+    async def store_recovery_timeout(self, timeout_seconds, revision):
         pass
 
     def find_last_rollback(self):

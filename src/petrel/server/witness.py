@@ -1,8 +1,8 @@
 """The *witness*: copies of the latest manifest and signing key, outside every machine's snapshot.
 
 Invariant: a node replaces a copy only after it has presented it to the cluster as a site would,
-and only if it is still that copy. An outage of the store delays one publication after a start by
-at most FIRST_CHECK_SECONDS.
+and only if it is still that copy. An outage of the store delays one publication after a start,
+and a close that applies a proxy-set update, by at most FIRST_CHECK_SECONDS.
 """
 
 import asyncio

@@ -12,7 +12,7 @@ from petrel.etcd.supervisor.absence_rules import AbsenceRecord, Admission
 from petrel.etcd.supervisor.election_timeout import compute_election_timeout_ms
 from petrel.etcd.supervisor.etcd_process import COPY_ARGUMENTS, EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.generation_counter import GenerationCounter
-from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
+from petrel.etcd.supervisor.member_directory import MemberDirectory, RecoveryTimeout, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, CopyRole, RecoveryReport, StartMember
 from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
 from petrel.etcd.supervisor.states import MemberStatus
@@ -50,7 +50,7 @@ class LocalMember:
         self.copy_role: CopyRole | None = None
         self.history = directory.read_history()
         self.absences = directory.read_absences()
-        self.recovery_timeout_seconds = directory.read_recovery_timeout()
+        self.recovery_timeout = directory.read_recovery_timeout()
         # The member has committed since the node started, and its log has lost nothing since.
         self.is_witness = False
         self.observed_commit_index = 0
@@ -202,10 +202,10 @@ class LocalMember:
             await self._store_absences(self.absences.add_admissions([admission]))
             return True
 
-    async def store_recovery_timeout(self, timeout_seconds: float | None) -> None:
-        if timeout_seconds != self.recovery_timeout_seconds:
-            await asyncio.to_thread(self.directory.write_recovery_timeout, timeout_seconds)
-            self.recovery_timeout_seconds = timeout_seconds
+    async def store_recovery_timeout(self, timeout: RecoveryTimeout) -> None:
+        if timeout != self.recovery_timeout:
+            await asyncio.to_thread(self.directory.write_recovery_timeout, timeout)
+            self.recovery_timeout = timeout
 
     async def join_recovery(self, recovery_id: str, dead_nodes: set[int]) -> RecoveryReport:
         async with self._lock:

@@ -9,7 +9,7 @@ etcd/nodes.json    the newest node list that the node knows, once that has chang
 etcd/history.json  the timelines that the node knows
 etcd/absences.json the nodes that a recovery need not wait for, once one has left a node out
 etcd/*.spare-N     the space for the next write of those three files, also on a full disk
-etcd/timeout.json  a copy of the setting `recovery.timeout_seconds`, once that has been set
+etcd/timeout.json  a copy of the setting `recovery.timeout_seconds`, with its revision
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/branch        present only if member/ holds a branch, which the node's next start moves away
 etcd/blank         present from that move, or a start without a log, until the next commit
@@ -50,6 +50,13 @@ Content = TypeVar("Content")
 
 class MemberDirectoryError(PetrelError):
     """Another process uses the directory, or it belongs to another cluster or node."""
+
+
+class RecoveryTimeout(msgspec.Struct, frozen=True):
+    """`revision` is that of the settings in etcd. Releases before 0.6.0 stored only `seconds`."""
+
+    seconds: float | None = None
+    revision: int = 0
 
 
 class VoterMarker(msgspec.Struct, frozen=True):
@@ -134,11 +141,12 @@ class MemberDirectory:
         stored = StoredAbsences(msgspec.Raw(content), zlib.crc32(content))
         self._write_file(self._absences_path, msgspec.json.encode(stored), is_reserved=True)
 
-    def read_recovery_timeout(self) -> float | None:
-        return _read_json(self._timeout_path, float)
+    def read_recovery_timeout(self) -> RecoveryTimeout:
+        stored = _read_json(self._timeout_path, RecoveryTimeout)
+        return stored or RecoveryTimeout(_read_json(self._timeout_path, float))
 
-    def write_recovery_timeout(self, timeout_seconds: float | None) -> None:
-        self._write_file(self._timeout_path, msgspec.json.encode(timeout_seconds))
+    def write_recovery_timeout(self, timeout: RecoveryTimeout) -> None:
+        self._write_file(self._timeout_path, msgspec.json.encode(timeout))
 
     def read_divergence(self) -> str | None:
         if not self._divergence_path.exists():

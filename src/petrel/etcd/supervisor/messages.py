@@ -57,6 +57,8 @@ class SupervisorStatus(msgspec.Struct):
     is_coordinating: bool
     """Whether the node is sending the requests of a recovery."""
     silent_nodes: set[int]
+    settings_revision: int = 0
+    """That of the settings from which the node has copied `recovery_timeout_seconds`."""
 
 
 class Exclusion(msgspec.Struct, frozen=True):

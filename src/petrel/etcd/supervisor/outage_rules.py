@@ -19,6 +19,8 @@ COPY_GRACE_PERIOD_SECONDS = 30.0
 """Members that copy a log have longer election timeouts."""
 RETRY_DELAY_SECONDS = 2.0
 MAX_BACKOFF_FACTOR = 8
+MAX_BLANK_FAILURE_COUNT = 2
+"""One failed start of a blank member can be due to a wrong member ID, which a retry corrects."""
 NODE_LIST_DELAY_SECONDS = 1.0
 """Lets nodes that an old disk does not know reach it with their node list, before it recovers."""
 EXCLUSION_CHECKS_PER_RANK = 3
@@ -136,11 +138,12 @@ def _has_connected_quorum(statuses: dict[int, SupervisorStatus], quorum_size: in
 
 
 def _has_timed_out(state: OutageState, event: OutageEvent) -> bool:
-    """Every current disk must agree, because an undetected copy may have an unset timeout."""
+    """The newest settings decide. Files of earlier releases have no revision, so all must agree."""
     if state.quorum_since is None:
         return False
-    current_nodes = select_current_nodes(event.statuses)
-    timeouts = (event.statuses[index].recovery_timeout_seconds for index in current_nodes)
+    statuses = [event.statuses[index] for index in select_current_nodes(event.statuses)]
+    revision = max(status.settings_revision for status in statuses)
+    timeouts = (s.recovery_timeout_seconds for s in statuses if s.settings_revision == revision)
     return all(each is not None and event.time >= state.quorum_since + each for each in timeouts)
 
 
@@ -201,6 +204,10 @@ def get_blocking_reason(
     vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
     if vote_count >= quorum_size and not unreachable_nodes:
+        if reason := _describe_missing_votes(
+            statuses, empty_nodes, lost_nodes, vote_count - quorum_size
+        ):
+            return reason
         current_nodes = select_current_nodes(statuses)
         undeclared_nodes = {i for i, s in statuses.items() if s.is_outdated} - lost_nodes
         # Without a declaration, only the logs show whether a current one covers the copies.
@@ -224,6 +231,29 @@ def get_blocking_reason(
     return MemberStatus(
         MemberState.WAITING_FOR_QUORUM,
         f"{log_count} of the required {quorum_size} nodes have etcd data; {details}",
+    )
+
+
+def _describe_missing_votes(
+    statuses: dict[int, SupervisorStatus],
+    empty_nodes: list[int],
+    lost_nodes: set[int],
+    spare_count: int,
+) -> MemberStatus | None:
+    """A node that was lost during its rejoin has no voter, so its declaration adds no vote."""
+    undeclared_nodes = [index for index in empty_nodes if index not in lost_nodes]
+    failing_nodes = [
+        index
+        for index in empty_nodes
+        if index in lost_nodes and statuses[index].failed_start_count >= MAX_BLANK_FAILURE_COUNT
+    ]
+    if not undeclared_nodes or len(failing_nodes) <= spare_count:
+        return None
+    return MemberStatus(
+        MemberState.WAITING_FOR_QUORUM,
+        f"the declared nodes {failing_nodes} cannot add a vote, and nodes {undeclared_nodes} have "
+        "no usable data. If their data is gone for good, run `petrel node declare-lost` for nodes "
+        f"{undeclared_nodes} too",
     )
 
 

@@ -27,7 +27,7 @@ from petrel.etcd.supervisor.generation_counter import (
     GenerationCounter,
 )
 from petrel.etcd.supervisor.local_member import LocalMember
-from petrel.etcd.supervisor.member_directory import MemberDirectory
+from petrel.etcd.supervisor.member_directory import MemberDirectory, RecoveryTimeout
 from petrel.etcd.supervisor.member_probes import MemberProbes
 from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
@@ -183,10 +183,10 @@ class MemberSupervisor:
             return []
         return sorted(self._peers.find_silent_nodes().difference(self.list_absent_nodes()))
 
-    async def store_recovery_timeout(self, timeout_seconds: float | None) -> None:
+    async def store_recovery_timeout(self, timeout_seconds: float | None, revision: int) -> None:
         """Keep `recovery.timeout_seconds` for the times when etcd is down. Raises OSError."""
         if self._member:
-            await self._member.store_recovery_timeout(timeout_seconds)
+            await self._member.store_recovery_timeout(RecoveryTimeout(timeout_seconds, revision))
 
     def describe_outage(self) -> str:
         """Say why the member does not serve, without details for operators."""
@@ -421,7 +421,8 @@ class MemberSupervisor:
             absences=member.absences if has_usable_log else member.absences.withdraw_exclusions(),
             dead_nodes=dead_nodes,
             can_restart=has_usable_log and self._directory.has_space_to_start(),
-            recovery_timeout_seconds=member.recovery_timeout_seconds,
+            recovery_timeout_seconds=member.recovery_timeout.seconds,
+            settings_revision=member.recovery_timeout.revision,
             node_list_version=self._peers.registry.node_list.version,
             is_coordinating=member.is_coordinating,
             silent_nodes=self._peers.find_silent_nodes(),

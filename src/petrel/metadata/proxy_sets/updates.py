@@ -15,7 +15,7 @@ from petrel.metadata.access.enrolment import read_newest_round
 from petrel.metadata.cluster.epochs import Acknowledgements
 from petrel.metadata.proxy_sets.reference_labels import store_reference_labels
 from petrel.metadata.records import ProxySet, ReferenceLabelSet, Round
-from petrel.metadata.rounds.queries import get_settings
+from petrel.metadata.rounds.queries import get_newest_round, get_settings
 from petrel.metadata.teachers.publication import require_current_copies
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.operator.proxy_set_updates import ProxySetChange
@@ -28,6 +28,11 @@ MAX_POSTPONED_SET_COUNT = 100
 def list_proxy_sets(snapshot: Snapshot) -> list[ProxySet]:
     """Return the sets by number; none until the first one's image IDs are stored."""
     return sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
+
+
+def has_pending_update(snapshot: Snapshot) -> bool:
+    newest_number = snapshot.count_records(records.PROXY_SETS) - 1
+    return newest_number > 0 and get_newest_round(snapshot).proxy_set_number < newest_number
 
 
 def select_used_sets(proxy_sets: Sequence[ProxySet], open_round: Round) -> list[ProxySet]:

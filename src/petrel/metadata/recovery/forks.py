@@ -18,7 +18,7 @@ from petrel.metadata.recovery.high_water_marks import find_lost_history
 from petrel.metadata.recovery.lost_history import estimate_fork, revise_rho
 from petrel.metadata.recovery.lost_retractions import record_lost_retraction
 from petrel.metadata.recovery.recoveries import has_receipts, replace_rounds
-from petrel.metadata.rounds.queries import RoundRule, get_newest_round
+from petrel.metadata.rounds.queries import RoundRule, get_newest_round, list_rounds
 from petrel.metadata.teachers.publication import list_versions
 from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.messages import Manifest, Retraction
@@ -121,10 +121,24 @@ def record_lost_document(
         next_round = high_water_marks.skip_numbers(last_used_round, fork.detected_at) + 1
         transaction.require_unchanged(records.ROUNDS, round_.number)
         if not has_receipts(transaction, round_):
-            replace_rounds(
-                transaction, [round_], next_round, rule, fork.detected_at, keeps_updates=True
-            )
+            copied_round = _select_copied_round(snapshot, fork)
+            replace_rounds(transaction, [round_], next_round, rule, fork.detected_at, copied_round)
     return False
+
+
+def _select_copied_round(snapshot: Snapshot, fork: Fork) -> records.Round:
+    """Return the open round, or the previous one if only the rollback has opened another.
+
+    An update that took effect with such a round has no upload yet, and can be pending again.
+    """
+    *earlier_rounds, newest = list_rounds(snapshot)
+    document_time = (
+        fork.manifest.published_at if fork.manifest else fork.receipt and fork.receipt.saved_at
+    )
+    if not earlier_rounds or not document_time or newest.opened_at <= document_time:
+        return newest
+    is_updated = earlier_rounds[-1].proxy_set_number < newest.proxy_set_number
+    return earlier_rounds[-1] if is_updated else newest
 
 
 def record_reference_manifest(

@@ -46,8 +46,9 @@ def begin_recovery(
     transaction.put(records.HISTORY_IDS, "", [*earlier_ids, history_id])
     transaction.delete(records.FORK, "")
     is_paused = (pause or transaction.get(records.PAUSE)) is not None
+    kept_set_round = get_newest_round(transaction.snapshot) if is_paused else None
     replace_rounds(
-        transaction, abandoned_rounds, lost.last_round + 1, rule, now, is_paused, membership
+        transaction, abandoned_rounds, lost.last_round + 1, rule, now, kept_set_round, membership
     )
     if pause is not None:
         transaction.put(records.PAUSE, "", pause)
@@ -59,24 +60,24 @@ def replace_rounds(
     next_number: int,
     rule: RoundRule,
     now: datetime,
-    keeps_updates: bool,
+    kept_set_round: Round | None,
     membership: Membership | None = None,
 ) -> None:
     """Abandon the unfinished of `rounds`. If they include the newest, open round `next_number`.
 
-    With `keeps_updates`, pending updates of the proxy set stay pending.
+    That round has the proxy set of `kept_set_round`, if given, and later updates are pending.
     """
     snapshot = transaction.snapshot
     for round_ in rounds:
         if not round_.is_finished:
             mark_round_abandoned(transaction, round_, now)
-    if (newest := get_newest_round(snapshot)) in rounds:
+    if get_newest_round(snapshot) in rounds:
         transaction.require_unchanged(records.SETTINGS)
         transaction.require_unchanged(records.MEMBERSHIP)
         settings, membership = get_settings(snapshot), membership or get_membership(snapshot)
         opened = create_round(transaction, next_number, settings, membership, rule, now)
-        if keeps_updates:
-            keep_updates_pending(transaction, newest, opened)
+        if kept_set_round is not None:
+            keep_updates_pending(transaction, kept_set_round, opened)
 
 
 def has_receipts(transaction: Transaction, round_: Round) -> bool:

@@ -12,6 +12,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata.cluster import migrations
 from petrel.metadata.cluster.task_views import list_task_snapshots, sum_round_numbers
+from petrel.metadata.proxy_sets.updates import has_pending_update
 from petrel.metadata.records import (
     ARCHIVE,
     ATTEMPTS,
@@ -194,7 +195,8 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
 
     async def copy_recovery_timeout() -> None:
         timeout_seconds = get_settings(store.snapshot).recovery.timeout_seconds
-        await services.core.supervisor.store_recovery_timeout(timeout_seconds)
+        revision = store.snapshot.get_revision(SETTINGS)
+        await services.core.supervisor.store_recovery_timeout(timeout_seconds, revision)
 
     async def compact_if_coordinating() -> None:
         if coordinator.is_active:
@@ -210,6 +212,12 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
     async def publish_backlog() -> None:
         await outside_witness.wait_for_first_check()
         await coordinator.publish_backlog()
+
+    async def advance_schedule() -> None:
+        # The next round would apply an update that a lost history may have undone.
+        if has_pending_update(store.snapshot):
+            await outside_witness.wait_for_first_check()
+        await coordinator.advance_schedule()
 
     uploading: list[Table[Any]] = [ROUNDS, ATTEMPTS, UPLOADS]
     publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK, PAUSE]
@@ -263,7 +271,7 @@ def list_steps(node: Services, services: TaskServices) -> list[Loop]:
             is_node_wide=True,
         ),
         Loop(
-            coordinator.advance_schedule,
+            advance_schedule,
             scheduling,
             pause_seconds=0,
             is_pending=coordinator.is_step_near,
