@@ -89,8 +89,8 @@ def upload(
 
     The problems that `petrel validate` and `petrel report` would show are printed as warnings.
 
-    Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
-    counts the predictions twice.
+    Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again with the
+    same state directory: it never counts the predictions twice.
     """
 
     def print_receipt(receipt: Receipt) -> None:
