@@ -2,6 +2,7 @@
 
 from petrel.client.operator.session import OperatorSession
 from petrel.client.proxy_set import download_proxy_set
+from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.names import normalize_name
 from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
@@ -15,10 +16,15 @@ class TaskCalls(OperatorSession):
 
     def close_task(self, name: str) -> TaskDetails:
         """Abandon the task's open round, and refuse its uploads for ever."""
-        cluster_path = self.get_cluster_directory()
-        last_version = read_task_closure(cluster_path, check_task_name(name))
+        try:
+            cluster_path = self.get_cluster_directory()
+        except CredentialsError:
+            last_version = None  # The cluster refuses the request, and names the missing key.
+        else:
+            last_version = read_task_closure(cluster_path, check_task_name(name))
         task = self._post("tasks/close", TaskSelection(name, last_version), TaskDetails)
-        record_task_closure(cluster_path, name, max(task.last_version, last_version or 0))
+        last_version = max(task.last_version, last_version or 0)
+        record_task_closure(self.get_cluster_directory(), name, last_version)
         return task
 
     def list_lost_tasks(self) -> dict[str, float]:
