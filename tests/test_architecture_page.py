@@ -23,4 +23,4 @@ def test_named_transactions_and_loops_exist():
         [path] = (SOURCE / "metadata").glob(f"*/{module}.py")
         assert f"def {function}(" in path.read_text(), function
     loop_table = (SOURCE / "server" / "node" / "background_loops.py").read_text()
-    assert [loop for loop in loops if not re.search(rf"[.(]{loop},", loop_table)] == []
+    assert [loop for loop in loops if not re.search(rf"(\.|\(\s*){loop},", loop_table)] == []
