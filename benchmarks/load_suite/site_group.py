@@ -38,6 +38,8 @@ from petrel.simulation.enrolment import derive_site_credentials
 LAG_PROBE_SECONDS = 0.02
 SATURATION_INTERVAL_SECONDS = 0.2
 SATURATION_CPU_FRACTION = 0.85
+MAX_WAITING_SITE_COUNT = 500
+"""Thousands of polls saturate a process, then time out, and each retry costs a handshake."""
 
 
 class LoadMeter:
@@ -98,6 +100,7 @@ class SiteGroup:
         self._error: BaseException | None = None
         self._has_changed = Event()
         self._start_lock = Semaphore()
+        self._waiting_slots = Semaphore(MAX_WAITING_SITE_COUNT)
         self._uploading_count = self._downloading_count = 0
         predictions = RoundPredictions(plan.population, plan.round_number)
         state = StateDirectory(task.state_directory)
@@ -162,7 +165,9 @@ class SiteGroup:
         if schedule.is_stalled:
             site.body = StallingBody(site.body, gevent.getcurrent())
         time.sleep(max(0, schedule.start_time - time.time()))
-        self._wait_until_idle()
+        with self._start_lock:
+            # Thousands of handshakes at once would make this process's own timeouts expire.
+            gevent.idle()
         receipt = site.upload_body()
         if schedule.is_stalled:
             return
@@ -174,12 +179,12 @@ class SiteGroup:
         self._uploading_count -= 1
         self._has_changed.set()
 
-        self._wait_until_idle()
-        served = site.wait_for_manifest()
-        times.manifest_at = time.time()
-        self._start_download_phase()
-        result.manifest_documents.add(served.document)
-        self._file_sizes.add(site.download_teacher(served, self._compare_chunk))
+        with self._waiting_slots:
+            served = site.wait_for_manifest()
+            times.manifest_at = time.time()
+            self._start_download_phase()
+            result.manifest_documents.add(served.document)
+            self._file_sizes.add(site.download_teacher(served, self._compare_chunk))
         times.downloaded_at = time.time()
         result.site_times.append(times)
         self._downloading_count -= 1
@@ -188,15 +193,6 @@ class SiteGroup:
             self._file_sizes.add(
                 site.download_teacher(site.wait_for_manifest(), self._compare_chunk)
             )
-
-    def _wait_until_idle(self) -> None:
-        """Admit one site at a time, in the order of the calls, while this process has no work.
-
-        Thousands of handshakes at once would make its own timeouts expire. In a saturated process,
-        the polls thus follow all uploads that are due, instead of taking their CPU time.
-        """
-        with self._start_lock:
-            gevent.idle()
 
     def _start_download_phase(self) -> None:
         if self._result.upload_load is None:

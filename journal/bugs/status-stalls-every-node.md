@@ -18,6 +18,7 @@ Tables of sites x findings have five million cells, and the statistics have 190 
 | Site histories and upload checks | Not measured | Each site's entry stays encoded until it is needed. The stored format is the same |
 | Planning the scans | 3.1 to 4.8 | A thread |
 | Decrypting and decoding the statistics | 0.7 | Two steps in a thread |
+| Opening a closed round after a restart | 0.9 | The uploads' keys, 0.4 s of that, are derived in batches. The result was not timed |
 | The inputs of a node's findings | 1.3 | A job without limited sites copies no table |
 
 A thread alone would not do. One call of msgspec holds the GIL for a whole document, so large answers are encoded site by site. Five million Python steps in a thread would also have competed for the GIL for seconds.
@@ -32,4 +33,4 @@ These reports share the pool of CPU threads, so on a node with one core a status
 
 ## Test
 
-`tests/admin/test_status_work.py` counts the Python lines that the event loop runs, and the calls that decode the statistics on it.
+`tests/admin/test_status_work.py` counts the Python lines that the event loop runs, and the calls that decode the statistics on it. `tests/server/test_workspace_batches.py` counts the keys per iteration. No test covers the threads of the scan's plan.

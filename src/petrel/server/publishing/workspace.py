@@ -35,6 +35,8 @@ from petrel.storage.encryption import Keyring
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
 
+DESCRIPTION_BATCH_SIZE = 2000
+
 
 @dataclass
 class ScanProgress:
@@ -200,6 +202,7 @@ class Workspaces:
         self._keyring = keyring
         self._workspaces: dict[tuple[int, RoundState], RoundWorkspace] = {}
         self._prediction: RoundWorkspace | None = None
+        self._description_lock = asyncio.Lock()
 
     def predict_workspace(self, snapshot: Snapshot, round_: records.Round) -> RoundWorkspace:
         """Return the workspace that the open round would have if it closed at `snapshot`."""
@@ -216,6 +219,8 @@ class Workspaces:
         key = (number, state)
         if key not in self._workspaces and not self._is_needed(*key):
             await self._store.read_snapshot()
+        if key not in self._workspaces:
+            await self._describe_uploads(key)
         if key not in self._workspaces:
             if not self._is_needed(*key):
                 raise ConflictError(f"round {number} is not the {state} round that is in progress")
@@ -242,6 +247,20 @@ class Workspaces:
             workspace.is_evicted = True
             for assembly in workspace.assemblies.values():
                 assembly.close()
+
+    async def _describe_uploads(self, key: tuple[int, RoundState]) -> None:
+        """Fill the planner's cache in batches. After a restart, that derives each upload's key."""
+        async with self._description_lock:
+            if key in self._workspaces or not self._is_needed(*key):
+                return
+            snapshot, number = self._store.snapshot, key[0]
+            round_ = snapshot.get_all(records.ROUNDS)[str(number)]
+            uploads = snapshot.get_all(records.UPLOADS.select_round(number))
+            if len(uploads) > DESCRIPTION_BATCH_SIZE:
+                for count, name in enumerate(uploads, 1):
+                    self._planner.describe_upload(round_, uploads[name])
+                    if count % DESCRIPTION_BATCH_SIZE == 0:
+                        await asyncio.sleep(0)
 
     def _create_workspace(self, closed: ClosedRound) -> RoundWorkspace:
         return RoundWorkspace(closed, self._planner, self._tiles, self._budget, self._prediction)
