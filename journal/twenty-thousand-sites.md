@@ -74,3 +74,34 @@ A lookup in 15 full runs took 7.1 ms of CPU, and 0.43 ms after their merge, whic
 ## Archived receipts
 
 A site's report read the receipts of 24 rounds, and decoded each round's whole file on the event loop: 25 ms per file with 20,000 sites. A node now indexes a file once, in 94 ms on a thread, and then reads one receipt in 0.3 ms. The stored format is unchanged.
+
+## A checked round of 20,000 sites
+
+`benchmarks/round.py local --sites 20000 --nodes 3 --images 2048 --findings 2 --rounds 1 --pause-seconds 0`, with one core for each node and two for the sites, ran once on a shared machine. It needed [a fix of the load processes](bugs/load-process-times-itself-out.md). All 20,000 uploads got a receipt, the teacher equals the reference in 4,030 checked cells, and no node logged `peer unreachable`. Steal time was under 1%.
+
+| Phase, s | Half | 90% | Last | What bounded it |
+|---|---|---|---|---|
+| Uploads | 133 | 226 | 252 | The sites used 420 of their cores' 504 core-s, and the nodes 33 ms per upload, or 660 of 756 |
+| Statistics, from the close | 13 | 17 | 17 | Two findings of about 8 s each, and their repetition after the scan |
+| Publication | | | 25 | A scan of 14 s |
+| Downloads, from the close | 107 | 174 | 193 | The sites' two cores, so this is no figure of the servers |
+
+A node needed up to 1,289 MiB. Sites repeated 7,315 requests after a timeout.
+
+## What still blocks an event loop
+
+A sampler recorded each lateness of a main process over 0.25 s, in that round, in the attempt before it, and with 20,000 uploads of 256 findings. [The longer stalls are fixed](bugs/status-stalls-every-node.md). The aim of 0.5 s is missed by the first two rows.
+
+| Work | Longest block, CPU s |
+|---|---|
+| A forced garbage collection | 0.9 in a burst, and 0.3 on a quiet node |
+| Listing a round's uploads for the workers, at a screening, a close or a scan | 0.6, with a collection |
+| A copy of the statistics of 256 findings, in a thread that holds the GIL | About 0.4 |
+| Joining a site list of 72 MB, with 255 findings in each roster | 0.3; it grows with the findings' names |
+| 10,000 PUT requests at once, on open connections to three nodes | 0.35 |
+
+Those 10,000 uploads were all saved in 42 s. Each node had one byte worker, which paces the requests, so the earlier 1.8 s with four workers is neither repeated nor fixed. Several tasks, a long history and a close with 20,000 rosters were not measured.
+
+Freezing the survivors of each collection would shorten the next, but a full one would still be needed for cycles that hold descriptors. Fewer objects for each upload are the real remedy. The idempotency index is unchanged, because a filter in memory would need over 200 MB after a year.
+
+With 256 findings, an analysis of 20,000 uploads takes 2.8 s for each finding. After a restart, a request for one waited behind the node's own queue for its whole timeout of 120 s, which failed that attempt. The results are cached, so the next attempt continues.

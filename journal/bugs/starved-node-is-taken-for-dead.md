@@ -21,10 +21,20 @@ I had suspected `TCP_USER_TIMEOUT`. On Linux, its 10 s do close a connection to 
 - Each status carries the lag of its sender's event loop: the second largest lateness of a timer in 15 s, so that one pause does not count. A status timeout does not count for four times the larger of the two nodes' lags, up to 10 s.
 - If the peer's kernel has acknowledged the request, a status that the peer sent to any node in the last 1.5 s counts like a fragment reply.
 - The evidence is read again after the query of the workers.
+- The silence counts from the last reply, also one that came after its timeout. My first version lacked this, and so gave up a peer whose every reply took over 2 s.
 
 A timeout that follows the exchanges' duration was rejected earlier, because a flapping link would raise its own. No link changes a node's lag. A timeout that follows the CPUs' utilization would have delayed every verdict on a busy, responsive machine.
 
-RESULTS
+## Result
+
+The old and the new code ran at the same time on the same five cores. Two nodes of each cluster shared their 5% of a core with a node of the other, which is harsher than the command above. Every upload got a receipt, and every teacher was checked.
+
+| Verdicts, one run each | Old code | New code |
+|---|---|---|
+| With the first version | 7 | 5 |
+| With the final version | 6 | 3, none after a status timeout |
+
+**The bug is smaller, but not gone.** Those three had the reason `connection closed`, and named one node, whose lag was 7.5 s. The 10 s of the bulk connection's probe are the likely cause; I did not trace it. No national run has tested the fix.
 
 ## Cost
 

@@ -153,6 +153,23 @@ async def test_peer_that_sends_statuses_is_awaited_unless_the_link_drops_the_req
         assert await detector.exchange_status(None, get_contact_time) == "status"
 
 
+async def test_reply_after_its_timeout_restarts_the_silence(monkeypatch):
+    monkeypatch.setattr(failure_detector, "time", clock := Mock())
+    clock.monotonic.return_value = 0
+
+    async def call_peer(*_):
+        """Each reply takes 4 s, so every second request ends without any byte."""
+        clock.monotonic.return_value = now = clock.monotonic() + 2
+        control.received_at = now - now % 4 - 0.5
+        if now < 30:
+            raise PeerTimeoutError("late")
+        return "status"
+
+    detector, control = create_detector(call_peer, TcpInfo(acknowledged_byte_count=150), math.inf)
+    detector._get_loop_lag_seconds = lambda _: 2
+    assert await detector.exchange_status(None, lambda: -math.inf) == "status"
+
+
 def test_peers_learn_of_a_repeated_lag_but_not_of_one_pause(tmp_path):
     addresses = plan_addresses(["localhost"] * 3, 7000)
     certificates = create_peer_certificates(tmp_path)

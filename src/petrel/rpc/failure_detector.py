@@ -115,7 +115,8 @@ class FailureDetector:
                 started_at, offset = time.monotonic(), self._control.sent_byte_count
                 with suppress(PeerTimeoutError):
                     return await self._transport.call(self._node_index, EXCHANGE_STATUS, own_status)
-                silent_seconds = time.monotonic() - first_started_at
+                # A reply that arrives after its timeout is discarded, but ends the silence.
+                silent_seconds = time.monotonic() - max(first_started_at, self._control.received_at)
                 if not await self._is_peer_delayed(offset, silent_seconds, get_last_contact_time):
                     await self._require_traffic(self._control, started_at)
         finally:
