@@ -22,7 +22,7 @@ downloads was rejected on paper, because ten slow links would still cap it.
 
 | Case | Before: first download; patch, s | After |
 |---|---|---|
-| Defaults | 10.2; 6.3 | 9.8; 6.2 |
+| Defaults | 10.2, 9.9, 9.8; 6.3, 6.6, 6.2 | 9.8, 9.8, 9.7; 6.2, 6.3, 6.2 |
 | `--real-links --mtu 1500 --algorithm cubic --delay-ms 70` | 10.6, 10.5; 7.1, 6.8 | 11.4, 10.4; 7.1, 7.0 |
 
 **Test.** `test_download_without_a_queue_has_no_limit`.
