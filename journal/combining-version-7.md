@@ -36,6 +36,17 @@ The rows on few images compare a shift with the rule's own noise, and an earlier
 
 The generator changed slightly between its two runs, which accounts for part of the lower trusted share. Of its two failures, the raw guard's priority removed one, and the other is a single label 3.1 logits from its votes. The generator finds the frozen labels, the projection and a wrong calibration on 0.5.0, but the attack with similar images succeeds too rarely in it, so that has its own test.
 
+### After the last three fixes
+
+| Benchmark | Result |
+|---|---|
+| Label types, 48 cases of three seeds | Under 0.01% of the rows withheld. Without an attack, from 0.010 below the mean to 0.006 above |
+| Open loop, seed 606: AUROC below the oracle, worst attack | 0.0101, 0.0109, 0.0069. The summaries of `skill` and `records` equal those just before the fixes; we did not compare `cohorts` |
+| Closed loop, 26 scenarios: all attacks on the level, along a feature and on few images, and three honest populations | No withheld label. The honest teachers' AUROCs equal the manual's. The other scenarios were not repeated |
+| The same, ever harder attack on few images: worst 10 rounds and worst round, over a median's | 0.51 and 2.18, against 1.26 and 1.92 |
+
+We attribute the last row to other noise, not to the fixes: they act on a binary finding only where the fault budget exceeds 30% of the votes, and it is 15% there.
+
 ## Privacy
 
 A model that wrote none of it read the changes before the fix of the widened window, and found no gap:

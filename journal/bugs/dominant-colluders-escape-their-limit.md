@@ -30,7 +30,7 @@ A figure is the wrong and the trusted labels of 6,000, in version 1 of one seed.
 | Seven joint and eight independent, 5 | 0.2 | 12 of 543 | 0 of 481 | 0 of 481 |
 | Joint, 3.5 | 0.2, and 2 for 15 sites | 744 of 2,629 | Not run | 0 of 1,142 |
 
-Of 72 sampled versions of 18 networks, the chosen rule had two with one wrong label, and none with more.
+Of 72 sampled versions of 18 networks, the chosen rule had two with one wrong label, and none with more. In seven further attacks with another seed, among 100 or 200 sites, version 1 had up to 373 wrong labels before, and no version has one now.
 
 We first expected that adding the scattered sites would suffice. But each added site brings the limited ones closer to a majority, which has no limit, and that led to the second case.
 
