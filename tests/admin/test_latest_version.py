@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from petrel.client.errors import ProblemError
+from petrel.client.errors import HistoryForkError, ProblemError, TeacherTimeoutError
 from petrel.client.network.transport import Transport
 from petrel.protocol.tasks import get_task_route
 from tests.admin.disk_copies import copy_disks, roll_back_disks
@@ -50,6 +50,23 @@ def test_restore_has_no_latest_version_until_the_next_publication(network):
     with ThreadPoolExecutor(len(SITE_INDICES)) as pool:
         assert list(pool.map(poll_version, [*SITE_INDICES] * 5)) == [None, 1] * 20
     assert network.publish_round() == read_latest_version(network) > 2
+
+
+def test_sdk_with_an_empty_state_directory_gets_no_older_version(network):
+    create_backup(network)
+    network.publish_round()
+    restore_backup(network)
+
+    with network.create_client(6) as client:
+        for _ in range(2):
+            with pytest.raises(HistoryForkError, match="may have lost its latest version"):
+                client.get_latest_teacher()
+        with pytest.raises(TeacherTimeoutError):
+            client.wait_for_teacher(1, timeout=1)
+        with network.create_client(7) as other_client:
+            assert other_client.get_teacher(1).version == 1
+        version = network.publish_round()
+        assert client.get_latest_teacher().version == version
 
 
 def test_rollback_has_no_latest_version_until_the_next_publication(network):

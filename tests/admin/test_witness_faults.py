@@ -7,9 +7,13 @@ import subprocess
 import sys
 import time
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from petrel.server.config import ConfigError, NodeDirectory
+from petrel.protocol.messages import Manifest
+from petrel.protocol.signatures import sign_document
+from petrel.server.config import ConfigError, NodeDirectory, read_secrets
 from petrel.server.witness_bucket import WitnessBucket
 from petrel.storage.buckets import Bucket
 from tests.admin.disk_copies import copy_disks, roll_back_disks
@@ -82,6 +86,8 @@ def test_witness_reveals_a_lost_task_once(store, network):  # noqa: F811
     roll_back_disks(network.cluster)
 
     assert wait_until(lambda: network.operator.get_status().fork).reporter == "the witness"
+    output = run_operator_command(network, "teacher", "dismiss-fork", exit_code=1)
+    assert "the lost task 'chest'" in output
     run_operator_command(network, "teacher", "acknowledge-fork", "--yes")
     copy_disks(network.cluster)
     run_operator_command(network, "status", "--wait", 120)
@@ -145,3 +151,24 @@ def test_round_with_a_pending_update_waits_for_the_witness(store, tmp_path):  # 
 
         wait_until(lambda: network.operator.get_status().fork)
         assert network.operator.get_current_round().round == 1
+
+
+def test_witness_proves_the_loss_of_a_version_that_a_retired_key_signed(store, network):  # noqa: F811
+    """The old keys sign their last round after the next round has opened."""
+    name = f"{network.operator.get_status().cluster_id}/default.json"
+    copy_disks(network.cluster)  # It restarts the node, which then uses the witness.
+    run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
+    network.publish_round()
+    wait_for_manifest(store, network, "default")
+    bucket = Bucket(f"s3://{BUCKET}/witness")
+    content, etag = bucket.read_object(name)
+    lost = replace(msgspec.json.decode(content, type=Manifest), version=2)
+    retired_key = read_secrets(network.cluster.get_node_directory(0)).private_key
+    network.cluster.kill_node(0)
+    bucket.replace_object(name, msgspec.json.encode(sign_document(lost, retired_key)), etag)
+    network.cluster.start_node(0)
+
+    fork = wait_until(lambda: network.operator.get_status().fork, 60)
+
+    assert (fork.seen_version, fork.is_confirmed) == (2, True)
+    run_operator_command(network, "teacher", "dismiss-fork", exit_code=1)

@@ -202,6 +202,7 @@ def _describe_report(report: ForkReport) -> str:
         "  - Retractions are gone. To repeat one, pause the rounds, acknowledge, and then retract.",
         "  - Nodes that it added must be stopped and erased. Nodes that it removed are back.",
         "  - Its receipts count in no later version.",
+        "Any unpublished round that precedes a rotation of the keys is abandoned.",
     ]
     if fork.lost_key:
         lines.append(

@@ -13,6 +13,7 @@ from petrel.protocol.label_types import MULTILABEL, LabelType
 from petrel.protocol.tasks import DEFAULT_TASK
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
+LOST_VERSIONS_HEADER = "Petrel-May-Lack-Versions"
 MANIFEST_LENGTH_HEADER = "Petrel-Manifest-Length"
 MOVABLE_HEADER = "Petrel-Movable"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"

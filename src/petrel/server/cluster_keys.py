@@ -20,7 +20,8 @@ from petrel.metadata.access.keys import record_first_generation
 from petrel.metadata.cluster.membership import get_membership
 from petrel.metadata.cluster.task_views import list_task_snapshots
 from petrel.metadata.recovery.forks import record_unknown_key
-from petrel.metadata.recovery.high_water_marks import get_last_lost_round, is_key_unknown
+from petrel.metadata.recovery.high_water_marks import is_key_unknown
+from petrel.metadata.recovery.recoveries import may_have_retired_keys
 from petrel.metadata.rounds.queries import get_newest_round
 from petrel.protocol.errors import ConflictError, IncompatibleError, UnavailableError
 from petrel.protocol.messages import Manifest
@@ -98,21 +99,20 @@ class ClusterKeys:
     def sign_replacement(self, manifest: Manifest) -> Manifest:
         """Sign the version that follows a retraction, which repeats an earlier round's number.
 
-        A lost history may have retired that round's key, so after a recovery the newest one signs.
+        That round's key may be retired, so the newest round's signs.
         """
-        snapshot = self._store.snapshot
-        if manifest.round > get_last_lost_round(snapshot):
-            return self.sign_document(manifest)
         self.require_current_keys()
-        pair = select_generation(self._list_pairs(), get_newest_round(snapshot).number)
+        pair = select_generation(self._list_pairs(), get_newest_round(self._store.snapshot).number)
         return sign_document(replace(manifest, task=self._store.task), pair.private_key)
 
     def require_current_keys(self) -> None:
         """Raise UnavailableError if the keys that the mirror shows in use may have been retired."""
-        fork = self._store.snapshot.get(records.FORK)
-        if (fork and fork.lost_key) or self._find_unknown_key():
+        snapshot = self._store.snapshot
+        fork = snapshot.get(records.FORK)
+        is_retired = fork and may_have_retired_keys(snapshot, fork, get_newest_round(snapshot))
+        if is_retired or self._find_unknown_key():
             raise UnavailableError(
-                "the cluster's records lack its newest keys. Unless the node is starting, an "
+                "the cluster's records may lack its newest keys. Unless the node is starting, an "
                 "operator must run `petrel teacher acknowledge-fork`"
             )
 
@@ -120,7 +120,7 @@ class ClusterKeys:
         """Return each known key's state. Only a lost history used an unused one in this task.
 
         A key is retired once any task has switched from it, since a closed or idle one never does.
-        No token can write to the witness, so for its copy only this task's switch counts.
+        No token can write to the witness, so its copy is genuine whichever key has signed it.
         """
         pairs, used_pairs = list(self._pairs.values()), self._list_pairs()
         snapshot = self._store.snapshot
@@ -128,7 +128,8 @@ class ClusterKeys:
             pairs.index(select_generation(self._list_pairs(view), get_newest_round(view).number))
             for view in ([snapshot] if is_from_witness else list_task_snapshots(snapshot))
         )
-        states: dict[str, KeyState] = {pair.public_key: "retired" for pair in pairs}
+        earlier_state: KeyState = "current" if is_from_witness else "retired"
+        states = {pair.public_key: earlier_state for pair in pairs}
         for pair in pairs[current_index:]:
             states[pair.public_key] = "current" if pair in used_pairs.values() else "unused"
         if (fork := self._store.snapshot.get(records.FORK)) and fork.lost_key:

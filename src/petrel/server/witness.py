@@ -91,7 +91,8 @@ class Witness:
                 manifest = msgspec.json.decode((await self._read_object(name))[0], type=Manifest)
                 if not precedes_last_recovery(snapshot, manifest.published_at):
                     logger.error("task lost", lost_task=manifest.task, version=manifest.version)
-                    fork = Fork(None, REPORTER, await self._handlers.fetch_fork_time())
+                    now = await self._handlers.fetch_fork_time()
+                    fork = Fork(None, REPORTER, now, lost_task=manifest.task)
                     await self._store.run_transaction(record_evidence, fork)
 
     async def _update_copy(

@@ -311,12 +311,13 @@ class Agent:
 
         After a restore, the site must vote before a later version exists.
         """
-        latest, document = fetch_latest_manifest(self._client.transport)
+        served = fetch_latest_manifest(self._client.transport)
+        latest = served.manifest if served else None
         try:
             self._roll_back(latest)
         finally:
-            if latest is not None:
-                self._history.record_latest(latest, document)
+            if served is not None:
+                self._history.record_latest(served.manifest, served.document)
         return latest
 
     def _roll_back(self, latest: Manifest | None) -> None:

@@ -23,7 +23,7 @@ from petrel.client.teachers.teacher import Teacher
 from petrel.client.teachers.wait import ManifestWaiter, ServedManifest
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import ErrorCode, VerificationError
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import LOST_VERSIONS_HEADER, Manifest
 
 PollCallback = Callable[[Manifest | None], object]
 
@@ -37,25 +37,32 @@ class TeacherOptions:
     on_progress: ProgressCallback = ignore_progress
 
 
-def fetch_latest_manifest(transport: Transport) -> tuple[Manifest | None, bytes]:
-    """Return the cluster's verified answer and its bytes, which may be older than one seen."""
+def fetch_latest_manifest(transport: Transport) -> ServedManifest | None:
+    """Return the cluster's verified answer, which may be older than one seen."""
     try:
         return _fetch_manifest(transport, "latest")
     except ProblemError as error:
         if error.code is not ErrorCode.NO_TEACHER:
             raise
-        return None, b""
+        return None
 
 
-def _fetch_manifest(transport: Transport, version: int | str) -> tuple[Manifest, bytes]:
-    document = transport.send_request("GET", f"/v1/teachers/{version}").body
-    return transport.verifier.verify_document(document, Manifest), document
+def _fetch_manifest(transport: Transport, version: int | str) -> ServedManifest:
+    response = transport.send_request("GET", f"/v1/teachers/{version}")
+    manifest = transport.verifier.verify_document(response.body, Manifest)
+    is_uncertain = LOST_VERSIONS_HEADER in response.headers
+    return ServedManifest(manifest, response.body, is_uncertain=is_uncertain)
 
 
 def _create_lost_version_error(seen: Manifest | None) -> HistoryForkError:
+    loss = (
+        f"has lost version {seen.version}, which this site saw"
+        if seen
+        else "may have lost its latest version in a restore or a rollback"
+    )
     return HistoryForkError(
-        f"the cluster has lost version {seen and seen.version}, which this site saw, and has not "
-        "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
+        f"the cluster {loss}, and has not published a later one yet; wait for it with "
+        "--wait-for-round or wait_for_teacher"
     )
 
 
@@ -74,15 +81,24 @@ class TeacherReader:
         self._store = TeacherStore(transport, state)
 
     def get_latest_manifest(self) -> Manifest | None:
-        manifest, document = fetch_latest_manifest(self._transport)
-        if manifest is None:
+        if (served := fetch_latest_manifest(self._transport)) is None:
             newest = self._read_newest_manifest(self._enrolments.find_enrolment())
             if newest and self._history.get_lost_version(newest.cluster_id, None):
                 raise _create_lost_version_error(newest)
-        elif (newest := self._history.record_answer(manifest, document)) is None:
-            raise _create_lost_version_error(self._state.read_newest_manifest(manifest.cluster_id))
+        elif (newest := self._record_answer(served)) is None:
+            cluster_id = served.manifest.cluster_id
+            raise _create_lost_version_error(self._state.read_newest_manifest(cluster_id))
         self._history.check_receipt(newest.round if newest else 0)
         return newest
+
+    def _record_answer(
+        self, served: ServedManifest, retry_seconds: float | None = None
+    ) -> Manifest | None:
+        """An empty state directory cannot show whether an earlier job saw a later version."""
+        manifest = served.manifest
+        if served.is_uncertain and self._state.read_newest_manifest(manifest.cluster_id) is None:
+            return None
+        return self._history.record_answer(manifest, served.document, retry_seconds)
 
     def get_cached_teacher(self, options: TeacherOptions) -> Teacher | None:
         if (enrolment := self._enrolments.read_stored()) is None or enrolment.site is None:
@@ -126,12 +142,15 @@ class TeacherReader:
         return self._fetch_teacher(latest, options, should_record=should_record)
 
     def get_teacher(self, version: int, options: TeacherOptions) -> Teacher:
-        manifest, document = _fetch_manifest(self._transport, version)
-        if manifest.version != version:
+        served = _fetch_manifest(self._transport, version)
+        if (manifest := served.manifest).version != version:
             raise VerificationError(f"got version {manifest.version}; expected {version}")
         with self._history.apply_retractions(manifest):
+            if self._state.read_newest_manifest(manifest.cluster_id) is None:
+                # The caller has named this version, so an uncertain latest one is no obstacle.
+                self._state.record_manifest(manifest, served.document)
             self.get_latest_manifest()
-            latest = self._state.record_manifest(manifest, document)
+            latest = self._state.record_manifest(manifest, served.document)
         if retraction := self._history.find_retraction(latest, version):
             logger.warning("%s", describe_retraction(version, retraction))
         codes = self._store.fetch_codes(manifest, options.on_progress)
@@ -155,7 +174,7 @@ class TeacherReader:
                     self._history.get_lost_version(enrolment.site.cluster_id, None, 0)
                 on_poll(None)
                 return False
-            is_usable = self._history.record_answer(served.manifest, served.document, 0) is not None
+            is_usable = self._record_answer(served, retry_seconds=0) is not None
             if served.manifest.round < round_number or not is_usable:
                 on_poll(served.manifest)
             return is_usable

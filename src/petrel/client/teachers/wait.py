@@ -27,6 +27,7 @@ from petrel.client.network.outages import FIRST_REPORT_SECONDS, OutageBackoff, O
 from petrel.client.network.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import (
+    LOST_VERSIONS_HEADER,
     MANIFEST_LENGTH_HEADER,
     ROUND_STATE_HEADER,
     ROUND_WAIT_HEADER,
@@ -53,6 +54,8 @@ class ServedManifest:
     manifest: Manifest
     document: bytes
     patch: StartedDownload | None = None
+    is_uncertain: bool = False
+    """Whether a lost history may have had a later version."""
 
     def close(self) -> None:
         if self.patch is not None:
@@ -291,7 +294,8 @@ class ManifestWaiter:
             document = response.read(int(length) if length.isdecimal() else None)
             manifest = self._verifier.verify_document(document, Manifest)
             if not length.isdecimal():
-                return ServedManifest(manifest, document)
+                is_uncertain = LOST_VERSIONS_HEADER in response.headers
+                return ServedManifest(manifest, document, is_uncertain=is_uncertain)
             if (socket := getattr(response.connection, "sock", None)) is not None:
                 socket.settimeout(self._transport.stall_seconds)
             patch = StartedDownload(endpoint, response, cleanup.pop_all())

@@ -66,6 +66,7 @@ def _merge_evidence(transaction: Transaction, fork: Fork) -> None:
             max(recorded, fork, key=lambda each: (each.seen_version, each.seen_round)),
             detected_at=recorded.detected_at,
             lost_key=recorded.lost_key or fork.lost_key,
+            lost_task=recorded.lost_task or fork.lost_task,
             endpoints_version=max(recorded.endpoints_version, fork.endpoints_version),
         )
     else:
@@ -219,9 +220,9 @@ def declare_fork(transaction: Transaction, actor: str, now: datetime) -> None:
 def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
     """Discard evidence that no current key has signed. Idempotent. Raises CONFLICT."""
     if fork := transaction.get(records.FORK):
-        if fork.seen_round:
+        if fork.seen_round or fork.lost_task:
             raise ConflictError(
-                f"{fork.describe_evidence()}, and a current key signed it, so the fork is real"
+                f"{fork.describe_evidence()}, and the cluster signed it, so the fork is real"
             )
         if fork.lost_key is not None:
             transaction.put(records.STAGED_KEYS, fork.lost_key, True)

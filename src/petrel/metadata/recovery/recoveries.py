@@ -84,6 +84,14 @@ def has_receipts(transaction: Transaction, round_: Round) -> bool:
     return bool(transaction.get_all(records.UPLOADS.select_round(round_.number)))
 
 
+def may_have_retired_keys(snapshot: Snapshot, fork: Fork, round_: Round) -> bool:
+    """Whether the lost history may have begun to use the successor of the round's keys."""
+    generations = snapshot.get(records.KEYS) or []
+    return fork.lost_key is not None or any(
+        generation.signing_key.first_round > round_.number for generation in generations
+    )
+
+
 def acknowledge_fork(
     transaction: Transaction,
     report: ForkReport,
@@ -113,7 +121,12 @@ def acknowledge_fork(
     transaction.require_no_puts(records.ROUNDS)
     unfinished = [round_ for round_ in list_rounds(snapshot) if not round_.is_finished]
     # Receipts must count, so their round keeps its number, unless its keys may have leaked.
-    kept = [each for each in unfinished if has_receipts(transaction, each) and not fork.lost_key]
+    transaction.require_unchanged(records.KEYS)
+    kept = [
+        each
+        for each in unfinished
+        if has_receipts(transaction, each) and not may_have_retired_keys(snapshot, fork, each)
+    ]
     abandoned = [each for each in unfinished if each not in kept]
     # A retraction can be repeated only after the acknowledgement.
     record_lost_retraction(

@@ -40,8 +40,8 @@ class Fork(Struct, frozen=True):
 
     `manifest`, or else `receipt`, is the newest document that the cluster signed and lacks. Without
     `is_confirmed`, a retired key signed it. `lost_key` is the public key of a lost rotation, and
-    `endpoints_version` is that of a lost change of the nodes. With none of the four, an operator
-    has declared the fork.
+    `endpoints_version` is that of a lost change of the nodes. `lost_task` has a version in the
+    witness. With none of the five, an operator has declared the fork.
     """
 
     manifest: Manifest | None
@@ -53,6 +53,7 @@ class Fork(Struct, frozen=True):
     receipt: LostReceipt | None = None
     estimated_rho: float | None = None
     """The privacy loss of the lost history. Formats 1 to 4 did not record it."""
+    lost_task: str | None = None
 
     @property
     def seen_version(self) -> int:
@@ -68,6 +69,8 @@ class Fork(Struct, frozen=True):
     def describe_evidence(self) -> str:
         if self.manifest is not None:
             return f"{self.reporter} saw a version {self.manifest.version} that the cluster lacks"
+        if self.lost_task is not None:
+            return f"{self.reporter} has a version of the lost task {self.lost_task!r}"
         if self.lost_key is not None:
             return f"{self.reporter} has keys of a rotation that the cluster lacks"
         if self.endpoints_version:

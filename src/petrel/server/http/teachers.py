@@ -25,6 +25,7 @@ from petrel.metadata.teachers.publication import (
 )
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import (
+    LOST_VERSIONS_HEADER,
     MANIFEST_LENGTH_HEADER,
     ROUND_STATE_HEADER,
     ROUND_WAIT_HEADER,
@@ -115,8 +116,14 @@ class TeacherHandlers:
         snapshot = await self._polls.read_snapshot(request[EXCHANGE], after, wait)
         latest = get_latest_teacher(snapshot)
         # The SDK compares the answer with the newest version that it has stored.
-        is_withheld = request.headers.get("User-Agent") != "petrel" and may_lack_versions(snapshot)
-        if latest and not is_withheld and include_patch and latest.manifest.parent_version == after:
+        is_uncertain = may_lack_versions(snapshot)
+        is_withheld = is_uncertain and request.headers.get("User-Agent") != "petrel"
+        if (
+            latest
+            and not is_uncertain
+            and include_patch
+            and latest.manifest.parent_version == after
+        ):
             with suppress(ApiError):
                 return await self._send_with_patch(request, latest)
         if is_withheld:
@@ -126,6 +133,8 @@ class TeacherHandlers:
             response = create_problem_response(error)
         else:
             response = create_json_response(latest.manifest_json)
+            if is_uncertain:
+                response.headers[LOST_VERSIONS_HEADER] = "true"
         if round is not None and (latest is None or latest.manifest.round < round):
             found = await self._archive.find_round(snapshot, round)
             round_ = found[0] if found else None
