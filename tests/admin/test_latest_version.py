@@ -5,12 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from petrel import Client
 from petrel.client.errors import HistoryForkError, ProblemError, TeacherTimeoutError
 from petrel.client.network.transport import Transport
 from petrel.protocol.tasks import get_task_route
 from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import create_predictions
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
-from tests.admin.small_network import SITE_INDICES, start_small_network
+from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
 from tests.admin.task_network import TaskNetwork
 from tests.server.raw_http import RawConnection
 
@@ -52,20 +54,26 @@ def test_restore_has_no_latest_version_until_the_next_publication(network):
     assert network.publish_round() == read_latest_version(network) > 2
 
 
+def create_new_client(network, site_index):
+    state_directory = network.directory / f"empty-{site_index}"
+    return Client(network.credentials[site_index], state_directory=state_directory)
+
+
 def test_sdk_with_an_empty_state_directory_gets_no_older_version(network):
     create_backup(network)
     network.publish_round()
     restore_backup(network)
 
-    with network.create_client(6) as client:
+    with create_new_client(network, 0) as client:
+        client.upload_predictions(create_predictions(SHAPE, 0), proxy_set_id=network.first_set_id)
         for _ in range(2):
             with pytest.raises(HistoryForkError, match="may have lost its latest version"):
                 client.get_latest_teacher()
         with pytest.raises(TeacherTimeoutError):
             client.wait_for_teacher(1, timeout=1)
-        with network.create_client(7) as other_client:
+        with create_new_client(network, 1) as other_client:
             assert other_client.get_teacher(1).version == 1
-        version = network.publish_round()
+        version = network.publish_round(SITE_INDICES[1:])
         assert client.get_latest_teacher().version == version
 
 
