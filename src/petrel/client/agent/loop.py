@@ -57,6 +57,7 @@ MAX_WAIT_SECONDS = 60.0
 """No wait lasts longer before the agent looks for retractions and updates its health."""
 MIN_WAIT_SECONDS = 0.2
 MAX_LEARNER_ATTEMPT_COUNT = 4
+MISSED_PART_WARNING = "The round closed before `predict` had scored its part, so no vote counts."
 
 logger = logging.getLogger(__name__)
 
@@ -100,6 +101,8 @@ class Agent:
         self._is_prepared = False
         self._predictions: Predictions | None = None
         self._predicted_part_id: str | None = None
+        """None if the predictions cover the whole set, which counts in any round."""
+        self._has_missed_part = False
         self._finished_round_count = 0
         self._distill_error: str | None = None
         self._error: str | None = None
@@ -165,8 +168,11 @@ class Agent:
     def _run_voting_step(self, latest: Manifest | None, current: RoundInfo) -> None:
         number = self.state.round or current.round
         receipt = self._find_receipt(number, current)
-        if current.part != self._predicted_part_id:
+        if self._predictions is not None and self._predicted_part_id not in (None, current.part):
             self._predictions = None
+            if self.state.round is None:
+                self._leave_missed_part(latest)
+                return
         step = select_step(number, receipt, current, self._predictions is not None)
         self._write_health(step.value)
         match step:
@@ -184,7 +190,7 @@ class Agent:
                 saved = self._client.upload_predictions(self._predictions, round_number=number)
                 # Equal predictions first resolve an upload that a kill left in an earlier round.
                 if saved.round == number:
-                    self._predictions = None
+                    self._predictions, self._has_missed_part = None, False
                     logger.info("The upload is saved in round %d.", number)
             case Step.WAIT_FOR_TEACHER:
                 self._commit_state(round=number)
@@ -193,6 +199,14 @@ class Agent:
             case Step.LEAVE_ROUND:
                 logger.warning("Round %d %s.", number, "was abandoned" if receipt else "was missed")
                 self._commit_state(round=None)
+
+    def _leave_missed_part(self, latest: Manifest | None) -> None:
+        """A site that is too slow for every part still trains."""
+        logger.warning(MISSED_PART_WARNING)
+        self._has_missed_part = True
+        used_versions = [*self.state.lineage.versions, self._last_version]
+        if self._mode is AgentMode.TRAIN and latest and latest.version not in used_versions:
+            self._wait_for_teacher(latest.round, latest)
 
     def _wait_for_teacher(self, round_number: int, latest: Manifest | None) -> None:
         try:
@@ -352,8 +366,9 @@ class Agent:
         checkpoint = self.state.lineage.latest if self._uses_checkpoints else None
         if part_id is not None:
             proxy_set = select_round_images(proxy_set, self._client.get_proxy_set(part_id))
-        self._predictions = expand_predictions(self._model.predict_scores(checkpoint, proxy_set))
-        self._predicted_part_id = part_id
+        predictions = self._model.predict_scores(checkpoint, proxy_set)
+        self._predictions = expand_predictions(predictions)
+        self._predicted_part_id = part_id if predictions.proxy_set.whole_set else None
 
     def _select_proxy_set(self) -> ProxySet:
         proxy_set, warning = self._set_selector.select_proxy_set()
@@ -437,6 +452,7 @@ class Agent:
         error = self._error or self._distill_error or self.storage_error or self.repair_error
         rounds = self.state.last_round, self.state.last_round_at
         warnings = [*self._warnings, *self._model.warnings]
+        warnings += [MISSED_PART_WARNING] if self._has_missed_part else []
         if self._proxy_images and self._proxy_images.warning:
             warnings.append(self._proxy_images.warning)
         health = Health(error is None, activity, datetime.now(UTC), *rounds, error, warnings)
