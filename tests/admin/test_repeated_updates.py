@@ -138,6 +138,7 @@ def test_site_that_joins_after_a_restore_with_a_pending_update_gets_no_array(net
 
     arguments = [
         "download",
+        "--version=1",
         "--output",
         tmp_path / "labels.npy",
         "--state-directory",

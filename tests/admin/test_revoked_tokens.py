@@ -91,7 +91,7 @@ def test_acknowledgement_invalidates_the_tokens_that_a_rollback_revived(network,
         with network.create_client(index) as client, pytest.raises(ProblemError, match="token"):
             client.get_latest_teacher()
     with network.create_client(5) as client:
-        assert client.get_latest_teacher()
+        assert client.get_teacher(1)
     with pytest.raises(ProblemError, match="petrel site rotate"):
         site = NewSite("site-6", hash_token(network.credentials[6].token))
         network.operator.transport.send_request(

@@ -196,7 +196,9 @@ def test_tasks_survive_a_key_rotation_and_a_restore(tmp_path):
         chest.operator.close()
         chest.operator = default.operator.connect_to_task("chest")  # The cluster key is new.
         chest.operator.confirm_recovery()
-        assert np.array_equal(download_teacher(chest, 1).labels, teacher.labels)
+        with chest.create_client(1) as client:
+            restored = client.get_teacher(1, proxy_set_id=chest.first_set_id)
+        assert np.array_equal(restored.labels, teacher.labels)
         version = chest.publish_round()
         assert download_teacher(chest).version == version > 2
 

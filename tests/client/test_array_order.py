@@ -212,6 +212,8 @@ def test_largest_enrolment_gets_the_set_of_its_first_round(ordered):
 @pytest.mark.parametrize("is_update_lost", [False, True])
 def test_restore_gives_no_machine_an_array_in_another_order(unchanged, is_update_lost):
     site, template = enrol_site(unchanged)
+    for machine in range(2):
+        unchanged.call_client(site, machine, "get_latest_manifest")
     backup = unchanged.create_backup() if is_update_lost else None
     updated = export_update(unchanged, site, machine=1)
     unchanged.restore_backup(backup or unchanged.create_backup())
