@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Partial rounds](partial-rounds.md)
 - [Categorical and ordinal tasks](label-types.md)
 - [The metadata of 20,000 sites](twenty-thousand-sites.md)
+- [A node that is killed for memory](memory-kills.md)
 - [Restart rules for etcd members](restart-rules.md). **Partly superseded** by [absent-nodes.md](absent-nodes.md)
 - [Recovering without dead nodes](absent-nodes.md)
 - [etcd's election timeout across regions](election-timeout.md)
@@ -163,6 +164,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The full-size round against the baseline](baseline.md)
 - [Speed and memory on separate machines](performance.md)
 - [Where a national round's time goes](time-of-a-national-round.md)
+- [Lost regions and 20,000 sites on 27 servers](faults-of-a-national-round.md)
 - [Each server change's own gain](single-changes.md)
 - [What a round costs, and whether that grows](cost-per-round.md)
 - [Timings of commands, SDK calls and curl requests](interface-timings.md)
