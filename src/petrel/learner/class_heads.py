@@ -81,10 +81,13 @@ def fit_teacher_heads(
     label_type: LabelType,
     previous_head: Matrix | None = None,
     withheld_counts: Matrix | None = None,
+    unreadable_count: int = 0,
 ) -> Matrix:
     """Like `recipe.fit_teacher_head`, for any label type."""
     decode = _decode_ordinal_targets if label_type == "ordinal" else recipe.decode_targets
-    return recipe.fit_teacher_head(proxy_features, codes, previous_head, withheld_counts, decode)
+    return recipe.fit_teacher_head(
+        proxy_features, codes, previous_head, withheld_counts, decode, unreadable_count
+    )
 
 
 def _decode_ordinal_targets(codes: Codes) -> tuple[Matrix, Matrix]:

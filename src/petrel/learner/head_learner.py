@@ -90,12 +90,14 @@ class HeadLearner:
         return probabilities
 
     def distill(self, teacher: Teacher) -> None:
-        """A finding that `teacher` mostly withholds stays near its earlier fit."""
+        """A finding with few labels on readable images stays near its earlier fit."""
         data = self._update_data(teacher.proxy_set)
         proxy, previous_head = data.proxy, self._get_teacher_head(data)
-        counts = np.count_nonzero(teacher.codes == NAN_CODE, axis=0)
+        codes = teacher.codes[proxy.is_readable]
+        counts = np.count_nonzero(codes == NAN_CODE, axis=0)
+        unreadable_count = len(teacher.codes) - len(codes)
         head = fit_teacher_heads(
-            proxy.features, teacher.codes, proxy.label_type, previous_head, counts
+            proxy.features, codes, proxy.label_type, previous_head, counts, unreadable_count
         )
         self._heads = _fit_heads(data, head)
 

@@ -2,7 +2,7 @@
 
 A head is an array [feature + 1, finding], whose last row is the intercept. Each round refits the
 heads from the teacher and the private labels, so no error accumulates over the rounds. Only where
-a teacher withholds most labels of a finding does the previous fit remain.
+most labels of a finding are withheld, or their images unreadable, does the previous fit remain.
 """
 
 from collections.abc import Callable, Iterator
@@ -72,12 +72,12 @@ def sample_rows(row_count: int) -> NDArray[np.int64]:
     return np.sort(np.random.default_rng(0).choice(row_count, sample_count, replace=False))
 
 
-def fit_projection(embeddings: Matrix) -> Projection:
+def fit_projection(embeddings: Matrix, component_count: int = COMPONENT_COUNT) -> Projection:
     """The components' variances on `embeddings` add up to 1."""
     mean = embeddings.mean(axis=0, dtype=np.float64).astype(np.float32)
     blocks = (embeddings[rows] - mean for rows in iterate_blocks(len(embeddings)))
     covariance = sum((block.T @ block).astype(np.float64) for block in blocks) / len(embeddings)
-    indices = max(len(mean) - COMPONENT_COUNT, 0), len(mean) - 1
+    indices = max(len(mean) - component_count, 0), len(mean) - 1
     variances, axes = eigh(covariance, subset_by_index=indices)
     scales = _compute_whitening_scales(variances.clip(0), WHITENING_FLOOR)
     return Projection(mean, (axes * scales).astype(np.float32))
@@ -103,11 +103,13 @@ def fit_teacher_head(
     previous_head: Matrix | None = None,
     withheld_counts: Matrix | None = None,
     decode_targets: Callable[[Codes], tuple[Matrix, Matrix]] = decode_targets,
+    unreadable_count: int = 0,
 ) -> Matrix:
     """Regress the teacher's logits on the features; a row of zeros has no effect.
 
     A finding with too few published labels keeps its column of `previous_head`, by default NaN.
-    That column's logits also count for up to `withheld_counts` [finding] average images.
+    That column's logits also count for up to `withheld_counts` [finding] average images, and for
+    `unreadable_count` images without a row, whose features may have any direction.
     """
     feature_count, finding_count = proxy_features.shape[1], codes.shape[1]
     total_gram = np.zeros((feature_count, feature_count))
@@ -128,16 +130,22 @@ def fit_teacher_head(
     head = (
         np.full(moments.T.shape, np.nan) if previous_head is None else previous_head.astype(float)
     )
-    penalty = np.diag([TEACHER_RIDGE] * (feature_count - 1) + [0])
+    weight_identity = np.diag([1.0] * (feature_count - 1) + [0])
+    unreadable_share = unreadable_count / (unreadable_count + len(codes))
+    isotropic_gram = weight_identity * (unreadable_share / (feature_count - 1))
     for index, gram in enumerate(grams):
         if (label_count := gram[-1, -1]) < MIN_TEACHER_LABEL_COUNT:
             continue
+        penalty = label_count * TEACHER_RIDGE * weight_identity
         if withheld_counts is not None and not np.isnan(head[-1, index]):
-            prior_count = np.clip(FULL_FIT_LABEL_COUNT - label_count, 0, withheld_counts[index])
-            prior_gram = total_gram * (prior_count / total_gram[-1, -1])
+            missing_count = withheld_counts[index] + unreadable_count
+            prior_count = np.clip(FULL_FIT_LABEL_COUNT - label_count, 0, missing_count)
+            prior_gram = prior_count * (total_gram / total_gram[-1, -1] + isotropic_gram)
             gram += prior_gram
-            moments[index] += prior_gram @ head[:, index]
-        head[:, index] = np.linalg.solve(gram + label_count * penalty, moments[index])
+            # A penalty around zero would erode, in each round, the weights that no label affects.
+            prior_penalty = min(prior_count / label_count, 1) * penalty
+            moments[index] += (prior_gram + prior_penalty) @ head[:, index]
+        head[:, index] = np.linalg.solve(gram + penalty, moments[index])
     return head
 
 

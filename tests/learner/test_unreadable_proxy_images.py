@@ -1,0 +1,97 @@
+"""The deployed model of a site that can read only a few images of its proxy set."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from petrel.client.images.directory import ProxyImages
+from petrel.learner import recipe
+from petrel.learner.head_learner import HeadLearner
+from petrel.learner.heads import HEADS_FILE_NAME
+from petrel.learner.labels import read_label_table
+from petrel.learner.sources import find_model
+from petrel.protocol.codes import encode_by_finding
+from petrel.tables.options import ColumnOptions
+from tests.learner.inputs import SIDE_LENGTH, encode_image, write_backbone
+from tests.learner.test_head_learner import create_proxy_set
+
+IMAGE_COUNT = 1500
+
+
+class NoiseSite:
+    """It has no labels. Its embeddings have 768 dimensions, of which the images span 256."""
+
+    def __init__(self, directory):
+        generator = np.random.default_rng(0)
+        shape = (IMAGE_COUNT, SIDE_LENGTH, SIDE_LENGTH)
+        pixels = generator.integers(0, 256, shape, np.uint8)
+        self.directory, self.image_ids = directory, [f"{i}.png" for i in range(IMAGE_COUNT)]
+        (directory / "proxy").mkdir()
+        for image_id, image in zip(self.image_ids, pixels, strict=True):
+            (directory / "proxy" / image_id).write_bytes(encode_image(image))
+        self.proxy_set = create_proxy_set(self.image_ids, ["Edema"])
+        weights = generator.normal(size=(SIDE_LENGTH**2, 1)) / SIDE_LENGTH
+        logits = (pixels.reshape(IMAGE_COUNT, -1) / 64 - 2) @ weights
+        logits += generator.normal(0, 0.3, logits.shape)
+        self.codes = encode_by_finding(expit(logits)).T
+        self.checkpoint = directory / "checkpoint"
+        self.checkpoint.mkdir()
+
+    def distill_teacher(self, round_count):
+        """Start a learner from the last checkpoint, and return its deployed weights."""
+        learner = HeadLearner(
+            find_model(str(write_backbone(self.directory / "backbone.onnx", kernel_size=1))),
+            self.directory / "cache",
+            ProxyImages(self.directory / "proxy"),
+            lambda findings, **_: read_label_table(None, findings, ColumnOptions()),
+            lambda: self.proxy_set,
+        )
+        if (self.checkpoint / HEADS_FILE_NAME).exists():
+            learner.load(self.checkpoint)
+        for _ in range(round_count):
+            learner.distill(self)
+        learner.save(self.checkpoint)
+        with np.load(self.checkpoint / HEADS_FILE_NAME) as arrays:
+            return arrays["deployed_head"][:-1, 0]
+
+    def delete_images(self, kept_count):
+        for image_id in self.image_ids[:-kept_count]:
+            (self.directory / "proxy" / image_id).unlink()
+
+
+def compute_relative_change(weights, expected):
+    return np.linalg.norm(weights - expected) / np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("kept_count", [5, 40, 200])
+def test_few_readable_images_keep_the_learnt_head(tmp_path, kept_count):
+    site = NoiseSite(tmp_path)
+    expected = site.distill_teacher(round_count=1)
+    site.delete_images(kept_count)
+    assert compute_relative_change(site.distill_teacher(round_count=2), expected) < 0.15
+
+
+def test_few_readable_images_still_follow_a_changed_teacher(tmp_path):
+    site = NoiseSite(tmp_path)
+    earlier = site.distill_teacher(round_count=1)
+    site.delete_images(600)
+    site.codes = encode_by_finding(np.full((IMAGE_COUNT, 1), 0.5)).T
+    assert np.linalg.norm(site.distill_teacher(round_count=5)) < 0.2 * np.linalg.norm(earlier)
+
+
+def test_projection_samples_the_readable_images(tmp_path, monkeypatch):
+    monkeypatch.setattr(recipe, "MAX_SAMPLE_COUNT", 10)
+    site = NoiseSite(tmp_path)
+    site.delete_images(20)
+    assert np.isfinite(site.distill_teacher(round_count=1)).all()
+
+
+def test_repeated_fits_keep_the_weights_that_no_label_affects():
+    generator = np.random.default_rng(0)
+    features = np.column_stack([generator.normal(size=(2000, 64)) / 64, np.ones(2000)])
+    features[:200, 0] = 0
+    head = expected = generator.normal(size=(65, 1))
+    labels = np.where(np.arange(2000)[:, None] < 200, expit(features @ head), np.nan)
+    for _ in range(50):
+        head = recipe.fit_teacher_head(features, encode_by_finding(labels).T, head, np.array([1800]))
+    assert head[0, 0] == pytest.approx(expected[0, 0], rel=0.1)
