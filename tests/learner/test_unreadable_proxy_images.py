@@ -12,6 +12,7 @@ from petrel.learner.labels import read_label_table
 from petrel.learner.sources import find_model
 from petrel.protocol.codes import encode_by_finding
 from petrel.tables.options import ColumnOptions
+from tests.expected_failures import expect_failure
 from tests.learner.inputs import SIDE_LENGTH, encode_image, write_backbone
 from tests.learner.test_head_learner import create_proxy_set
 
@@ -93,5 +94,15 @@ def test_repeated_fits_keep_the_weights_that_no_label_affects():
     head = expected = generator.normal(size=(65, 1))
     labels = np.where(np.arange(2000)[:, None] < 200, expit(features @ head), np.nan)
     for _ in range(50):
-        head = recipe.fit_teacher_head(features, encode_by_finding(labels).T, head, np.array([1800]))
+        head = recipe.fit_teacher_head(
+            features, encode_by_finding(labels).T, head, np.array([1800])
+        )
     assert head[0, 0] == pytest.approx(expected[0, 0], rel=0.1)
+
+
+@expect_failure("each fit starts from the previous one, so the head overfits the few labels")
+def test_many_rounds_on_few_readable_images_keep_the_learnt_head(tmp_path):
+    site = NoiseSite(tmp_path)
+    expected = site.distill_teacher(round_count=1)
+    site.delete_images(200)
+    assert compute_relative_change(site.distill_teacher(round_count=20), expected) < 0.15
