@@ -42,7 +42,15 @@ def read_labels(request, tmp_path):
 @pytest.mark.parametrize(
     "header, rows, options",
     [
-        ("label", ["none", "Mild", "very severe", "None", "", "NA"], {}),
+        ("label", ["none", "Mild", "very severe", "none", "", "NA"], {}),
+        ("label", ["None", "Mild", "Very Severe", "None", "", "NA"], {}),
+        ("label", ["0", '"0,5"', "1.0", "0E+00", "", ""], {"classes": ["0", "0.5", "1"]}),
+        ("label", ["1", "1.5", "2", "1", "", ""], {"classes": ["1.0", "1.50", "02"]}),
+        (
+            '0,"0,5",1',
+            ["1,0,0", "0,1,0", "0,0,1", "1,0,0", ",,", ",,"],
+            {"classes": ["0", "0.5", "1"]},
+        ),
         ("Grade", ["NONE", " mild", "very_severe", "none", "", ""], {}),
         ("x", ["none", "Mild", "very severe", "none", "", ""], {"columns": {"x": "label"}}),
         ("class", ["0", "1.0", "2", "0.0", "", "nan"], {"classes": ["0", "1", "2"]}),
@@ -60,6 +68,8 @@ def test_each_form_of_a_table_gives_the_same_classes(read_labels, header, rows, 
     [
         ("label", "Mild", "moderate", "line 7, column 'label': unknown class; expected one of"),
         ("label", "Mild", "1", "unknown class"),
+        ("label", "none", "None", "line 7, column 'label': .* class 'none' or a missing value"),
+        ("label", "Mild", "None", "class 'none' or a missing value"),
         ("label,mild", "Mild,1", "Mild,1", "'label', 'mild' each state a class"),
         ("label,grade", "Mild,Mild", "Mild,Mild", "each state a class"),
         ("none,mild,very severe", "1,0,0", "1,1,0", "(line 7|'f.png'): .* exactly one must"),

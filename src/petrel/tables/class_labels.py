@@ -12,10 +12,12 @@ from numpy.typing import NDArray
 from petrel.protocol.names import find_name, normalize_name
 from petrel.tables.columns import Selection, find_value_name, format_names
 from petrel.tables.options import TableError
-from petrel.tables.source import EMPTY_CELLS
+from petrel.tables.source import EMPTY_CELLS, NUMBER
 
 CLASS_COLUMN_NAMES = ("label", "class", "grade")
 NO_CLASS = -1
+MISSING_VALUE_SPELLINGS = ("None", "NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "NULL", "null")
+"""As programs write a missing value."""
 
 
 def expand_class_column(
@@ -43,7 +45,7 @@ def expand_class_column(
     [column] = columns
     cells, class_indices = table.get_text(column), []
     positions = np.asarray(pc.index_in(cells, distinct_cells := pc.unique(cells)))
-    for position, cell in enumerate(distinct_cells.to_pylist()):
+    for position, cell in enumerate(spellings := distinct_cells.to_pylist()):
         index = _find_class(cell, classes)
         if index is None and cell.lower() not in (*EMPTY_CELLS, *uncertain_words):
             row_index = int((positions == position).argmax())
@@ -52,6 +54,12 @@ def expand_class_column(
                 f"{format_names(classes)}, or an empty cell"
             )
         class_indices.append(NO_CLASS if index is None else index)
+    if (position := _find_ambiguous_cell(spellings, class_indices, classes)) is not None:
+        raise TableError(
+            f"{table.describe_cell(int((positions == position).argmax()), column)}: the cell may "
+            f"be the class {classes[class_indices[position]]!r} or a missing value; spell the "
+            "class exactly so, or leave the cell empty"
+        )
     row_classes = np.array(class_indices)[positions]
     values = [
         pa.array(np.where(row_classes == NO_CLASS, np.nan, row_classes == index), pa.float32())
@@ -68,10 +76,34 @@ def _find_class(cell: str, classes: Sequence[str]) -> int | None:
     """A class may be named "none". pandas writes the class 2 as 2.0 in a column with gaps."""
     if not cell or cell in classes:
         return classes.index(cell) if cell else None
-    if re.fullmatch(r"[+-]?[\d.,]+", cell):
-        integer = re.sub(r"[.,]0+$", "", cell)
-        return classes.index(integer) if integer in classes else None
+    if (number := _parse_number(cell)) is not None:
+        indices = [index for index, name in enumerate(classes) if _parse_number(name) == number]
+        return indices[0] if len(indices) == 1 else None
     return find_name(cell, classes) if normalize_name(cell) else None
+
+
+def _parse_number(text: str) -> float | None:
+    text = text.lower().replace(",", ".")
+    return float(text) if re.fullmatch(NUMBER, text) else None
+
+
+def _find_ambiguous_cell(
+    cells: list[str], class_indices: list[int], classes: Sequence[str]
+) -> int | None:
+    """Return the index of a cell such as `None` that may be a missing value or the class "none".
+
+    It is the class only if it is that class's one spelling, and another class is respelled too.
+    """
+    respelled_cells = {
+        cell
+        for cell, index in zip(cells, class_indices, strict=True)
+        if index != NO_CLASS and cell != classes[index]
+    }
+    for cell in sorted(respelled_cells.intersection(MISSING_VALUE_SPELLINGS)):
+        position = cells.index(cell)
+        if len(respelled_cells) == 1 or class_indices.count(class_indices[position]) > 1:
+            return position
+    return None
 
 
 def complete_class_labels(

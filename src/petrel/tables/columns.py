@@ -80,6 +80,9 @@ def find_value_name(name: str, value_names: Sequence[str]) -> int | None:
     for spelling in (name, strip_probability_prefix(name)):
         if (index := find_name(spelling, value_names)) is not None:
             return index
+    number = re.sub(r"^([+-]?\d+),(\d+)$", r"\1.\2", PROBABILITY_PREFIX.sub("", name))
+    if "," in name and number in value_names:
+        return value_names.index(number)
     r_names = [_convert_to_r_name(each) for each in value_names]
     return r_names.index(name) if r_names.count(name) == 1 else None
 
