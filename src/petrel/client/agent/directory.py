@@ -178,6 +178,9 @@ class AgentDirectory:
             paths.remove(health_path)
         if health_path not in paths or 0 in self._list_owned_numbers():
             paths.discard(self.get_checkpoint_path(0))
+        with suppress(OSError):
+            if not any(health_path.read_bytes()):  # A power cut can lose the unsynced content.
+                paths.discard(health_path)
         return sorted(filter(os.path.lexists, paths))
 
     def _decode_state(self, path: Path) -> AgentState:
