@@ -68,3 +68,12 @@ def test_curl_site_moves_to_the_proxy_set_that_it_uploads(tmp_path):
         finally:
             process.kill()
         assert ordered.call_client(site, 0, "get_site").proxy_set == proxy_set.id
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
+def test_refused_upload_leaves_no_receipt_and_no_labels(shell, tmp_path):
+    np.save(tmp_path / "predictions.npy", create_predictions(1000)[:-1])
+    (tmp_path / "receipt.json").write_text('{"round": 0}')
+    np.save(tmp_path / "labels.npy", create_predictions(1000))
+    assert wait_for_process(shell.start("sh", "-c", read_shell_blocks("http-api.md"))).returncode
+    assert not (tmp_path / "receipt.json").exists() and not (tmp_path / "labels.npy").exists()
