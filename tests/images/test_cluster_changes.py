@@ -2,9 +2,12 @@
 
 import json
 from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 
+from petrel.cli import proxy_image_sources
 from petrel.client.images.directory import fetch_signed_index
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import run_command, run_json_command, wait_until
@@ -135,3 +138,22 @@ def test_restarted_download_only_agent_uses_the_newest_set_that_it_has_fetched(t
         (published.source / FIRST_ID).unlink()
         update_proxy_set("Nodule", "Effusion")
         assert run_agent() == ["Edema", "Mass", "Nodule"]
+
+
+@pytest.mark.slow
+def test_lost_statement_of_an_operator_whose_clock_was_ahead_is_superseded(tmp_path):
+    with publish_set(tmp_path) as published:
+        network, path, backup = published.network, tmp_path / "site" / "images", tmp_path / "backup"
+        published.run_operator("backup", "create", backup)
+        with pytest.MonkeyPatch.context() as patch:
+            clock = SimpleNamespace(now=lambda _: datetime.now(UTC) + timedelta(days=1))
+            patch.setattr(proxy_image_sources, "datetime", clock, raising=False)
+            published.sign_images()
+        published.fetch_images(path)
+        lose_every_disk(network)
+        published.run_operator("backup", "restore", backup, network.cluster.directory)
+        start_restored_nodes(network)
+        write_png(published.source / SECOND_ID, 1000)
+        published.pack_images()
+        published.sign_images()
+        assert published.fetch_images(path)["downloaded_count"] == 1

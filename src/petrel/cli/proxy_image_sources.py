@@ -2,7 +2,7 @@
 
 import hashlib
 from contextlib import closing, suppress
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 
 import click
@@ -96,7 +96,10 @@ def set_images(client: OperatorClient, directory: Path, url: str) -> Output:
 
 
 def _describe_index(client: OperatorClient, directory: Path, url: str) -> SignedIndex:
-    """Return the unsigned statement. It is later than the cluster's, whatever the clock says."""
+    """Return the unsigned statement. It is later than the cluster's, whatever the clocks say.
+
+    Sites keep the latest statement, even one that a restore lost, so the local clock is unused.
+    """
     path = directory / INDEX_FILE_NAME
     try:
         content = path.read_bytes()
@@ -108,7 +111,7 @@ def _describe_index(client: OperatorClient, directory: Path, url: str) -> Signed
             f"{path} lacks these images of the newest proxy set; to withdraw them, first run "
             f"`petrel proxy-set update`:{format_listing(absent_ids)}"
         )
-    signed_at = datetime.now(UTC)
+    signed_at = client.get_current_round().server_time
     with suppress(VerificationError):
         if previous := fetch_signed_index(client.transport):
             signed_at = max(signed_at, previous.signed_at + timedelta(seconds=1))
