@@ -34,12 +34,13 @@ class Site:
         self.paths = [f"archive/{name}" for name in names]
         self.patient_ids = [f"{index // 2:05d}" for index in range(IMAGE_COUNT)]
         self.patient_column = "patient_id"
+        self.has_table = True
         write_backbone(directory / "backbone.onnx")
 
     def restart_agent(self):
         rows = np.column_stack([self.paths, self.patient_ids, self.labels])
         header = ["path", self.patient_column, *FINDINGS]
-        table = write_table(self.directory / "labels.csv", header, rows)
+        table = write_table(self.directory / "labels.csv", header, rows) if self.has_table else None
         self.learner = HeadLearner(
             find_model(str(self.directory / "backbone.onnx")),
             *(self.directory / "cache", ProxyImages(self.directory / "proxy")),
@@ -199,3 +200,36 @@ def test_edit_that_removes_the_validation_positives_does_not_deploy_an_inverted_
     site.labels = labels
     assert site.restart_agent()[-1] != 0.5
     assert site.model.warnings == []
+
+
+def test_lost_images_are_detected_in_a_table_without_extensions(site):
+    files = [site.directory / path for path in site.paths]
+    site.paths = [path.removesuffix(".png") for path in site.paths]
+    site.restart_agent()
+    for file in files[20:]:
+        file.unlink()
+    with pytest.raises(LearnerError, match="no longer readable"):
+        site.restart_agent()
+
+
+def test_late_image_is_found_in_a_table_without_extensions(site):
+    file = site.directory / site.paths[0]
+    late_file = file.rename(site.directory / "late.png")
+    site.paths = [path.removesuffix(".png") for path in site.paths]
+    site.restart_agent()
+    assert "unreadable" in site.model.warnings[0]
+    late_file.rename(file)
+    site.distill_teacher()
+    assert site.model.warnings == []
+
+
+def test_restart_without_a_table_does_not_deploy_an_inverted_model(site):
+    site.restart_agent()
+    site.distill_teacher()
+    site.proxy_labels = 1 - site.proxy_labels
+    site.distill_teacher()
+    best, site.has_table = site.lineage.best, False
+    site.restart_agent()
+    site.distill_teacher()
+    assert site.lineage.best.number == best.number != site.lineage.latest.number
+    assert any("follows the earlier scores" in each for each in site.model.warnings)

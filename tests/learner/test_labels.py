@@ -113,3 +113,38 @@ def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
     assert first_aurocs[0] == pytest.approx(compute_ranking_scores(first, labels)[0])
     expected_error = compute_auroc_change_error(first, second, labels == 1)
     assert np.std(first_aurocs - second_aurocs) == pytest.approx(expected_error, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("cell", "file_name"),
+    [
+        ("7", "0007.png"),
+        ("7.0", "0007.DCM"),
+        ("b", "b.png"),
+        ("1e+05", "100000.png"),
+        ("Scans\\Ward\\B.PNG", "scans/ward/b.png"),
+        ("12/7", "0012/007.png"),
+        ("\N{LATIN SMALL LETTER E WITH ACUTE}.png", "e\N{COMBINING ACUTE ACCENT}.png"),
+    ],
+)
+def test_respelled_path_is_found_beside_an_exact_one(read_labels, tmp_path, cell, file_name):
+    (path := tmp_path / file_name).parent.mkdir(parents=True, exist_ok=True)
+    path.touch()
+    [first, second] = read_labels(f"path,Edema\na.png,1\n{cell},0\n").paths
+    assert first == str(tmp_path / "a.png") and path.samefile(second)
+
+
+@pytest.mark.parametrize(
+    ("cell", "message"), [("7", "both .*007.png.* and .*07.png"), ("1.23457E+11", "lost digits")]
+)
+def test_ambiguous_path_is_refused(read_labels, tmp_path, cell, message):
+    for name in ("07.png", "007.png", "123456789012.png"):
+        (tmp_path / name).touch()
+    with pytest.raises(TableError, match=message):
+        read_labels(f"path,Edema\na.png,1\n{cell},0\n")
+
+
+def test_absent_image_does_not_take_the_file_of_another_row(read_labels, tmp_path):
+    (tmp_path / "007.png").touch()
+    paths = read_labels("path,Edema\n7,1\n007,0\na.jpg,1\n").paths
+    assert paths == [str(tmp_path / name) for name in ("7", "007.png", "a.jpg")]

@@ -22,6 +22,7 @@ from petrel.learner.conversion import compute_backbone_digest, load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
 from petrel.learner.outputs import check_files, load_all_outputs
+from petrel.learner.private_paths import resolve_paths
 from petrel.learner.proxy_features import ProxyFeatures
 from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix
 from petrel.learner.sources import ModelSource
@@ -51,7 +52,8 @@ class TrainingData:
     is_voted: Matrix
     validation: PrivateImages
     validation_digest: str
-    unreadable_paths: list[str]
+    listed_paths: list[str]
+    is_unreadable: Matrix
     warnings: list[str]
 
 
@@ -153,10 +155,11 @@ class HeadLearner:
         return self._data
 
     def _is_current(self, data: TrainingData, proxy_set: ProxySet) -> bool:
-        files, file_count = _list_files(data.unreadable_paths), len(data.unreadable_paths)
+        all_paths = resolve_paths(data.listed_paths) if data.is_unreadable.any() else []
+        paths = list(compress(all_paths, data.is_unreadable))
         return (
             data.proxy.is_current(proxy_set)
-            and not check_files(self.cache, files, file_count).is_readable.any()
+            and not check_files(self.cache, _list_files(paths), len(paths)).is_readable.any()
         )
 
     def _load_data(self, proxy_set: ProxySet) -> TrainingData:
@@ -198,7 +201,8 @@ class HeadLearner:
         return TrainingData(
             *(proxy_set.findings, proxy, trainer, is_voted, validation),
             validation_digest=digest.hexdigest(),
-            unreadable_paths=list(compress(table.paths, ~outputs.is_readable)),
+            listed_paths=table.listed_paths,
+            is_unreadable=~outputs.is_readable,
             warnings=warnings,
         )
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.client.images.files import IMAGE_SUFFIXES
+from petrel.learner.private_paths import resolve_paths
 from petrel.protocol.names import normalize_name
 from petrel.tables.class_labels import (
     CLASS_COLUMN_NAMES,
@@ -25,6 +25,7 @@ from petrel.tables.columns import (
     select_columns,
 )
 from petrel.tables.files import prefix_errors, read_table
+from petrel.tables.image_index import expand_exponents
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
 from petrel.tables.source import LABEL_WORDS, SourceTable
 
@@ -44,6 +45,8 @@ MAX_FILE_SIZE = 2**30
 @dataclass(frozen=True)
 class LabelTable:
     paths: list[str]
+    listed_paths: list[str]
+    """As the table spells them, which does not depend on the files that exist."""
     patient_ids: list[str]
     """Without that column, each image is a patient of its own."""
     labels: NDArray[np.float32]
@@ -61,7 +64,7 @@ def read_label_table(
 ) -> LabelTable:
     """A relative path in the table starts at the table's directory. Raises TableError."""
     if path is None:
-        return LabelTable([], [], np.zeros((0, len(findings)), np.float32), None, [])
+        return LabelTable([], [], [], np.zeros((0, len(findings)), np.float32), None, [])
     schema = TableSchema(PATH_NAMES, [*findings, *CLASS_COLUMN_NAMES] if has_classes else findings)
     with prefix_errors(path):
         table = read_table(path, schema, options, MAX_FILE_SIZE)
@@ -77,29 +80,20 @@ def read_label_table(
         patient_problem = None if patient_ids else _describe_unused_columns(selection, findings)
         if has_classes:
             labels = complete_class_labels(labels, selection.table.describe_row, has_column)
-        cells = selection.table.get_text(selection.id_column).to_pylist()
-    # A table that was written on Windows has backslashes.
-    paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]
-    if not any(map(os.path.exists, paths)):
-        with prefix_errors(path):
-            paths = list(map(_add_image_suffix, paths))
+        column = selection.table.get_text(selection.id_column)
+        cells, names = column.to_pylist(), expand_exponents(column).to_pylist()
+        # A table that was written on Windows has backslashes.
+        listed_paths = [os.fspath(path.parent / name.replace("\\", "/")) for name in names]
+        paths = resolve_paths(listed_paths)
     if not any(map(os.path.exists, paths)):
         raise TableError(
             f"{path}: none of its images exists, such as {paths[0]!r}; a relative path starts at "
             "the table's directory, and --id-column selects another column of paths"
         )
     return LabelTable(
-        paths, patient_ids or cells, labels, problem, known_ids or cells, patient_problem
+        *(paths, listed_paths, patient_ids or cells, labels),
+        *(problem, known_ids or cells, patient_problem),
     )
-
-
-def _add_image_suffix(path: str) -> str:
-    suffixes = (*IMAGE_SUFFIXES, *map(str.upper, IMAGE_SUFFIXES))
-    paths = [path + suffix for suffix in suffixes if os.path.isfile(path + suffix)]  # noqa: PTH113
-    # On a file system that ignores letter case, two of them are one file.
-    if others := [each for each in paths[1:] if not Path(each).samefile(paths[0])]:
-        raise TableError(f"both {paths[0]!r} and {others[0]!r} exist; add each path's extension")
-    return paths[0] if paths else path
 
 
 def _refuse_missing_path_column(table: SourceTable, candidates: list[int]) -> int:

@@ -6,7 +6,6 @@ each image's part by its content. The record is not in a checkpoint, because `be
 
 import hashlib
 import os
-import re
 import zipfile
 from collections.abc import Iterable
 from contextlib import suppress
@@ -21,11 +20,11 @@ from petrel.client.images.files import ImageError
 from petrel.files.atomic_writes import replace_atomically
 from petrel.learner.cache import Keys, compute_key, list_cached_paths
 from petrel.learner.labels import LabelTable
+from petrel.learner.private_paths import PADDED_NUMBER
 from petrel.learner.recipe import MIN_LABEL_COUNT
 from petrel.learner.validation import select_validation_rows
 
 RECORD_NAMES = ("training_images", "validation_images", "training_patients", "readable_paths")
-PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?$")
 
 Mask = NDArray[np.bool_]
 
@@ -59,8 +58,9 @@ class SplitRecord:
                 "validation_images": image_keys[is_readable & was_selected],
                 "readable_paths": _hash_paths(list_cached_paths(released_cache)),
             }
-        path_keys = _hash_paths(table.paths)
-        _check_lost_rows(table, ~is_readable & np.isin(path_keys, known["readable_paths"]))
+        path_keys = np.column_stack([_hash_paths(table.paths), _hash_paths(table.listed_paths)])
+        was_readable = np.isin(path_keys, known["readable_paths"]).any(axis=1)
+        _check_lost_rows(table, ~is_readable & was_readable)
         was_trained = np.isin(image_keys, known["training_images"])
         was_validated = np.isin(image_keys, known["validation_images"]) & ~was_trained
         patient_keys = _hash_names(
@@ -83,7 +83,7 @@ class SplitRecord:
             training_images=image_keys[is_training],
             validation_images=image_keys[is_validation],
             training_patients=patient_keys[is_training],
-            readable_paths=path_keys[is_readable],
+            readable_paths=path_keys[is_readable].ravel(),
         )
         with suppress(OSError):  # The site votes on a full disk.
             self.store_keys()

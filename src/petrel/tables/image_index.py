@@ -38,7 +38,7 @@ class ImageIndex:
         row_indices = self.find_exact_rows(image_ids)
         if (is_unknown := row_indices < 0).any():
             row_indices[is_unknown] = _find_unique_indices(
-                _canonicalize_ids(_expand_exponents(image_ids.filter(is_unknown))),
+                _canonicalize_ids(expand_exponents(image_ids.filter(is_unknown))),
                 _canonicalize_ids(self._image_ids),
             )
         if len(row_indices) and (row_indices == UNKNOWN_ROW).all():
@@ -54,7 +54,7 @@ def match_respelled_ids(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
     Unlike `ImageIndex.find_rows`, this is symmetric, and an ambiguous match counts.
     """
     trimmed = map(pc.utf8_trim_whitespace, (image_ids, candidates))
-    return _find_indices(*(_canonicalize_ids(_expand_exponents(each)) for each in trimmed))
+    return _find_indices(*(_canonicalize_ids(expand_exponents(each)) for each in trimmed))
 
 
 def match_moved_paths(image_ids: Any, candidates: Any) -> NDArray[np.int32]:
@@ -119,7 +119,7 @@ def _canonicalize_ids(image_ids: Any) -> Any:
     return pc.replace_substring_regex(_fold_case(image_ids), r"^0*(\d+)([.,]0)?$", r"\1")
 
 
-def _expand_exponents(image_ids: Any) -> Any:
+def expand_exponents(image_ids: Any) -> Any:
     """Undo R's `1e+05`, which is exact below 10^15. Excel's `1.23E+11` has lost digits."""
     has_exponent = pc.match_substring_regex(image_ids, r"^[1-9](\.\d{1,14})?e\+(0\d|1[0-4])$")
     if not pc.any(has_exponent).as_py():

@@ -1,0 +1,84 @@
+"""Finding the files that a label table names, also in the spellings that tools give their paths."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from petrel.client.images.files import IMAGE_SUFFIXES
+from petrel.protocol.names import fold_name
+from petrel.tables.options import TableError
+
+PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?$")
+ROUNDED_NUMBER = re.compile(r"(?i)[1-9]([.,]\d+)?e\+\d+")
+
+
+def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
+    """Return each path's file, or the path itself if no file fits. Raises TableError.
+
+    A name may differ in letter case, Unicode composition or leading zeros, or lack its extension.
+    A file that one row names exactly is not another row's respelling.
+    """
+    paths = [path if _is_file(path) else _add_image_suffix(path) for path in listed_paths]
+    exact_paths, list_directory = set(filter(None, paths)), cache(_index_directory)
+
+    @cache
+    def find_entries(path: str) -> list[str]:
+        parent, name = os.path.split(path)
+        if not name:
+            return [path]
+        parents = [parent] if os.path.isdir(parent or ".") else find_entries(parent)  # noqa: PTH112
+        return [
+            entry
+            for each in parents
+            for entry in list_directory(each).get(_fold_entry_name(name), [])
+        ]
+
+    def find_respelled_file(path: str) -> str:
+        files = [each for each in find_entries(path) if each not in exact_paths and _is_file(each)]
+        if len(files) > 1:
+            raise TableError(
+                f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly"
+            )
+        if not files and ROUNDED_NUMBER.fullmatch(Path(path).name):
+            raise TableError(
+                f"{path!r} is a number that has lost digits; save the column of paths as text"
+            )
+        return files[0] if files else path
+
+    return [
+        path or find_respelled_file(listed_path)
+        for path, listed_path in zip(paths, listed_paths, strict=True)
+    ]
+
+
+def _is_file(path: str) -> bool:
+    return os.path.isfile(path)  # noqa: PTH113
+
+
+def _fold_entry_name(name: str) -> str:
+    return PADDED_NUMBER.sub(r"\1", fold_name(name))
+
+
+def _index_directory(directory: str) -> dict[str, list[str]]:
+    """Return the entries' paths by folded name, and those of images also by folded stem."""
+    entries = defaultdict(list)
+    with suppress(OSError, ValueError):
+        for name in sorted(os.listdir(directory or ".")):  # noqa: PTH208
+            path = os.path.join(directory, name)  # noqa: PTH118
+            entries[_fold_entry_name(name)].append(path)
+            if name.lower().endswith(IMAGE_SUFFIXES):
+                entries[_fold_entry_name(name.rpartition(".")[0])].append(path)
+    return entries
+
+
+def _add_image_suffix(path: str) -> str | None:
+    suffixes = (*IMAGE_SUFFIXES, *map(str.upper, IMAGE_SUFFIXES))
+    paths = [path + suffix for suffix in suffixes if _is_file(path + suffix)]
+    # On a file system that ignores letter case, two of them are one file.
+    if others := [each for each in paths[1:] if not Path(each).samefile(paths[0])]:
+        raise TableError(f"both {paths[0]!r} and {others[0]!r} exist; add each path's extension")
+    return paths[0] if paths else None
