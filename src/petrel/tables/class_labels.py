@@ -54,10 +54,10 @@ def expand_class_column(
                 f"{format_names(classes)}, or an empty cell"
             )
         class_indices.append(NO_CLASS if index is None else index)
-    if (position := _find_ambiguous_cell(spellings, class_indices, classes)) is not None:
+    if (ambiguous := _find_ambiguous_cell(spellings, class_indices, classes)) is not None:
         raise TableError(
-            f"{table.describe_cell(int((positions == position).argmax()), column)}: the cell may "
-            f"be the class {classes[class_indices[position]]!r} or a missing value; spell the "
+            f"{table.describe_cell(int((positions == ambiguous).argmax()), column)}: the cell may "
+            f"be the class {classes[class_indices[ambiguous]]!r} or a missing value; spell the "
             "class exactly so, or leave the cell empty"
         )
     row_classes = np.array(class_indices)[positions]
