@@ -38,6 +38,10 @@ to be ready. The last twelve uploads then arrived at once, and the standbys now 
 **Cost.** For the rest of a burst, a returned node sends its new slices to the standbys. A round with an unfit, dead or returned
 owner starts its requests one round trip later, or 0.5 s if a node is silent. Nine nodes now omit a slow holder, for 19% more bytes.
 
+**A regression.** The first fix left a node without shards out of the scheduler. A model that tested it restarted two of three nodes
+in a round, with a small cache, so the third got every shard. When its workers kept dying, nothing was published in 120 s, against 2.7 s
+before. Every fit node now stays in the scheduler, and takes over late or failed shards.
+
 **Not covered.** A node whose disk was emptied counts the rows that it should have. Its standbys relieve it only once they are idle.
 
 **Tests.** `tests/server/test_unfit_owner.py`, `test_slow_cpus.py` and `test_fitness.py`.

@@ -30,8 +30,11 @@ Those closes came about one window late, probably because the first refusals cou
 
 After the fix, two of five disks filled in each of two rounds of two tasks. All 56 uploads were saved, and all four rounds published.
 
+**A regression.** A model that tested this added a task of 200 million cells on disks of 1.2 GB. Its reserve stopped every other task's
+uploads, even after `task close`, because a closed task keeps an open round. That round no longer counts, nor that of a task without sites.
+
 **Limits.** If the disks fill while no task has `round.min_uploads` receipts, no round can close. `petrel status` is then critical,
 and the operator must free space or abandon a round. Each byte worker can also write up to 32 MiB past the reserve's start, which
 matters only on disks of a few GB.
 
-**Test.** `test_rounds_publish_after_the_uploads_of_two_tasks_fill_all_disks`.
+**Test.** `test_rounds_publish_after_the_uploads_of_two_tasks_fill_all_disks`, and `tests/server/test_disk_reserve.py`.

@@ -11,6 +11,7 @@ from petrel.metadata.cluster import migrations
 from petrel.metadata.teachers.collusion_scans import find_active_round
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
+from petrel.protocol.errors import UnavailableError
 from petrel.rpc.client import PeerClient
 from petrel.rpc.peers import Peers
 from petrel.server.byte_workers.worker import ByteWorker, NodeView
@@ -189,6 +190,23 @@ async def test_each_shard_of_a_returned_owner_is_assigned_by_itself(monkeypatch)
         return 70 if node_index == UNFIT_NODE else 100 * (node_index != expected[shard_index])
 
     assert await list_first_nodes(monkeypatch, NODES, count_missing_rows) == expected
+
+
+async def test_nodes_without_the_rows_replace_the_only_one_that_has_them(monkeypatch):
+    monkeypatch.setattr(dispatch, "_estimate_decoding_seconds", lambda workspace: 0)
+    workspace = create_workspace()
+    workspace.complete_holders = {0}
+
+    async def list_row_counts(node_index, method, request):
+        return [20 * (node_index != 0)] * len(SHARDS)
+
+    async def run_job(node_index, shard_index):
+        if node_index == 0:
+            raise UnavailableError("a worker process of the node has ended")
+
+    peers = Mock(call=list_row_counts, list_fit_nodes=lambda: NODES)
+    results = await dispatch.dispatch_shards(peers, NODES, workspace, SHARDS, run_job)
+    assert results.keys() == set(SHARDS)
 
 
 def test_nodes_start_shards_without_a_request_only_if_they_have_the_inputs():

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.proxy_sets.scored_sets import get_scored_set_number
 from petrel.metadata.proxy_sets.updates import (
     list_proxy_sets,
@@ -101,7 +102,13 @@ class ProxySets:
 
     def count_unpublished_cells(self) -> int:
         """Return the cells of the teachers that the open round and the closed ones will get."""
-        rounds = (r for r in list_rounds(self._store.snapshot) if r.is_open or r.awaits_publication)
+        snapshot = self._store.snapshot
+        takes_uploads = snapshot.count_records(records.SITES) and not is_task_closed(snapshot)
+        rounds = (
+            round_
+            for round_ in list_rounds(snapshot)
+            if round_.awaits_publication or (round_.is_open and takes_uploads)
+        )
         return sum(math.prod(self.get_set(round_.proxy_set_number).shape) for round_ in rounds)
 
     def get_newest_set(self) -> ProxySet:

@@ -64,7 +64,7 @@ async def dispatch_shards(
 ) -> dict[int, Result]:
     """Give each shard to its owner or standby, unless another node has many more of its rows.
 
-    A node whose shards have all gone to others gets no job, like an unfit one. Raises ApiError.
+    A node whose shards have all gone to others still takes over late ones. Raises ApiError.
     """
     round_, placement = workspace.closed.round, workspace.plan.placement
     fit_nodes = set(peers.list_fit_nodes()).intersection(nodes) or set(nodes)
@@ -99,10 +99,9 @@ async def dispatch_shards(
         async with asyncio.timeout(ROW_COUNTS_TIMEOUT_SECONDS):
             await counts.wait_until(lambda: all(map(has_inputs, defaults.values(), defaults)))
     assignees = {index: select_assignee(index) for index in defaults}
-    relieved_nodes = set(defaults.values()) - complete_nodes
     return await dispatch_jobs(
         shards,
-        sorted((fit_nodes - relieved_nodes).union(assignees.values())),
+        sorted(fit_nodes.union(assignees.values())),
         placement,
         workspace.concurrent_shard_count,
         run_job,
