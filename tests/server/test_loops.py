@@ -19,7 +19,7 @@ def run_in_virtual_time(coroutine):
         return runner.run(coroutine)
 
 
-def list_run_times(directory, writes, step_seconds=0, **options):
+def list_run_times(directory, writes, step_seconds=0, is_dormant=False, **options):
     """Return when the step began in 20 s. `writes` has the time of each write, and its table."""
     peers, run_times = create_isolated_peers(directory, 1), []
 
@@ -35,7 +35,7 @@ def list_run_times(directory, writes, step_seconds=0, **options):
         async with run_metadata_store() as store:
             loop = Loop(record_run, needs_cluster=False, **options)
             await store.read_snapshot()
-            task = asyncio.create_task(run_loop(loop, store, peers))
+            task = asyncio.create_task(run_loop(loop, store, peers, lambda: is_dormant))
             await asyncio.gather(asyncio.sleep(19.5), *(write_later(store, *w) for w in writes))
             task.cancel()
 
@@ -55,6 +55,12 @@ def test_changes_during_a_step_and_its_pause_cause_one_more_run(tmp_path):
 
 def test_pending_step_is_polled(tmp_path):
     assert list_run_times(tmp_path, [], is_pending=lambda: True, poll_seconds=8) == [0, 8, 16]
+
+
+@pytest.mark.parametrize(("is_pending", "expected_times"), [(True, [0, 10]), (False, [0])])
+def test_dormancy_delays_only_a_step_that_is_not_pending(tmp_path, is_pending, expected_times):
+    options = {"is_pending": lambda: is_pending, "poll_seconds": 10, "idle_seconds": 10}
+    assert list_run_times(tmp_path, [], is_dormant=True, **options) == expected_times
 
 
 @pytest.mark.parametrize(

@@ -60,7 +60,7 @@ async def run_loop(
     """Run until cancelled. A step that raises ApiError is repeated.
 
     Any other error ends the loop, unless it is optional. While `is_dormant`, maintenance runs
-    DORMANT_FACTOR times less often.
+    DORMANT_FACTOR times less often. Pending work keeps its `poll_seconds`.
     """
 
     def get_delay(seconds: float) -> float:
@@ -88,10 +88,12 @@ async def run_loop(
                 await asyncio.sleep(DEFECT_RETRY_DELAY_SECONDS)
             await asyncio.sleep(get_delay(loop.pause_seconds))
             idle_seconds = loop.idle_seconds if loop.has_timed_work() else IDLE_SECONDS
-            timeout_seconds = loop.poll_seconds if loop.is_pending() else idle_seconds
+            timeout_seconds = (
+                _align_delay(loop.poll_seconds) if loop.is_pending() else get_delay(idle_seconds)
+            )
             if timeout_seconds:
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(get_delay(timeout_seconds)):
+                    async with asyncio.timeout(timeout_seconds):
                         await has_changed.wait()
 
 
