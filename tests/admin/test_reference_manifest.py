@@ -68,3 +68,14 @@ def test_fork_without_a_lost_version_can_be_dismissed(network):
     run_operator_command(network, "teacher", "dismiss-fork")
 
     assert network.publish_round() == 2
+
+
+def test_lost_retraction_is_reported_although_it_adds_no_privacy_loss(network):
+    publish_reference_manifest(network)
+    replacement = network.operator.retract_teachers(2, "test")
+    path = network.cluster.get_node_directory(0) / MANIFEST_FILE
+    wait_until(lambda: replacement.signature in path.read_text())
+
+    roll_back_volume(network)
+
+    wait_until(lambda: network.operator.get_status().fork.seen_version == replacement.version)

@@ -31,7 +31,7 @@ from petrel.server.concurrency import run_on_disk, run_with_fsync
 
 REVOKED_TOKENS_FILE = "revoked-token-hashes"
 MANIFEST_FILE = "reference-manifest.json"
-"""The manifest with the highest cumulative privacy loss that the node has seen."""
+"""The newest of the manifests with the highest cumulative privacy loss that the node has seen."""
 
 logger = structlog.get_logger()
 
@@ -67,15 +67,19 @@ async def update_reference_records(
     digests = {*list_revoked_tokens(snapshot), *revived_digests}
     if store.task == DEFAULT_TASK and digests != stored_digests:
         contents[REVOKED_TOKENS_FILE] = "\n".join(sorted(digests)).encode()
-    stored_rho = manifest.privacy.cumulative_rho if manifest else 0
     latest = get_latest_teacher(snapshot)
-    if latest is not None and latest.manifest.privacy.cumulative_rho > stored_rho:
+    if latest is not None and _get_order_key(latest.manifest) > _get_order_key(manifest):
         contents[_get_manifest_name(store.task)] = bytes(latest.manifest_json)
     for name, content in contents.items():
         try:
             await run_with_fsync(replace_private_file, reference_path / name, content)
         except OSError as error:
             logger.warning("reference record not stored", name=name, reason=str(error))
+
+
+def _get_order_key(manifest: Manifest | None) -> tuple[float, int]:
+    """A retraction, or a later part of a cycle, can have the `cumulative_rho` of its parent."""
+    return (manifest.privacy.cumulative_rho, manifest.version) if manifest else (0, 0)
 
 
 def _get_manifest_name(task: str) -> str:
