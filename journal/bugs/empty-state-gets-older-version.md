@@ -9,6 +9,8 @@
 **Fix.** The node marks such an answer with a header. An SDK without a stored version then raises `HistoryForkError`, or goes on waiting. It still
 uploads, and gets a version that the caller names.
 
+The first fix had two gaps, which a second model found: the agent, and a download of a named version, each stored a manifest, which then passed for proof. Neither does now.
+
 **Rejected.** A 503 for the SDK too would stop agents, which must vote before a later version exists.
 
 **Cost.** A new site gets no latest version between a restore and the next publication. Earlier SDKs ignore the header.

@@ -6,6 +6,9 @@
 
 **Cause.** The agent discarded its scores whenever the round's part had changed, even if they covered the whole set. It then predicted again at once.
 
-**Fix.** Scores on the whole set are kept. After a missed part, the agent warns in its log and health file, and distills the latest teacher.
+**Fix.** Scores on the whole set are kept. After a missed part, the agent warns in its log and health file, and after every second one it distills the latest teacher.
+
+**Two regressions.** The first fix distilled after every miss. A model that tested it gave a learner half a round to predict and half to distill, so
+each prediction straddled a close: 1 receipt in 10 rounds, against 7 before. That distillation also counted as a finished round, so `--rounds 1` exited without a vote.
 
 **Tests.** `tests/agent/test_slow_predictions.py`.

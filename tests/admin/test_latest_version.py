@@ -8,6 +8,8 @@ import pytest
 from petrel import Client
 from petrel.client.errors import HistoryForkError, ProblemError, TeacherTimeoutError
 from petrel.client.network.transport import Transport
+from petrel.client.teachers.history import HistoryChecker
+from petrel.client.teachers.reader import fetch_latest_manifest
 from petrel.protocol.tasks import get_task_route
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import create_predictions
@@ -66,13 +68,14 @@ def test_sdk_with_an_empty_state_directory_gets_no_older_version(network):
 
     with create_new_client(network, 0) as client:
         client.upload_predictions(create_predictions(SHAPE, 0), proxy_set_id=network.first_set_id)
+        assert client.get_teacher(1).version == 1
+        history = HistoryChecker(client.transport, client.state)
+        history.record_latest(fetch_latest_manifest(client.transport))  # As the agent does.
         for _ in range(2):
             with pytest.raises(HistoryForkError, match="may have lost its latest version"):
                 client.get_latest_teacher()
         with pytest.raises(TeacherTimeoutError):
             client.wait_for_teacher(1, timeout=1)
-        with create_new_client(network, 1) as other_client:
-            assert other_client.get_teacher(1).version == 1
         version = network.publish_round(SITE_INDICES[1:])
         assert client.get_latest_teacher().version == version
 

@@ -32,7 +32,7 @@ def outlast_round(tmp_path, exit_stack, is_whole):
     with (agent.directory / "recording_learner.py").open("a") as file:
         file.write(BLOCKING_LEARNER.format(is_whole=is_whole))
     np.save(agent.directory / "signal.npy", SIGNAL[:IMAGE_COUNT])
-    agent.start_agent()
+    agent.start_agent("--rounds=1")
     wait_until(lambda: (agent.directory / "calls.jsonl").exists() and agent.list_predictions())
     network.publish_round()
     (agent.directory / "permit").touch()
@@ -46,12 +46,17 @@ def test_scores_on_the_whole_set_count_in_the_next_round(tmp_path, cleanup):  # 
     assert len(agent.list_predictions()) == 1
 
 
-def test_agent_that_misses_its_part_warns_and_distills(tmp_path, cleanup):  # noqa: F811
+def test_agent_that_misses_two_parts_warns_and_distills(tmp_path, cleanup):  # noqa: F811
     network, agent = outlast_round(tmp_path, cleanup, is_whole=False)
 
     wait_until(lambda: len(agent.list_predictions()) == 2)
-    assert agent.list_predictions()[-1]["versions"] == [2]
     assert "no vote counts" in str(agent.read_json("health.json")["warnings"])
+    network.publish_round()
+    (agent.directory / "permit").touch()
+
+    wait_until(lambda: len(agent.list_predictions()) == 3)
+    assert [call["versions"] for call in agent.list_predictions()] == [[], [], [3]]
+    assert agent.read_json("health.json")["last_round_at"] is None
 
     (agent.directory / "permit").touch()
     wait_for_uploads(network, [agent])

@@ -9,6 +9,7 @@ import pytest
 
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
+from petrel.protocol.errors import UnavailableError
 from petrel.server.fragments.tiles import select_complete_holders
 from petrel.server.publishing import dispatch, job_scheduler
 from petrel.server.publishing.publisher import Publisher
@@ -69,6 +70,20 @@ async def test_results_that_exist_already_are_not_computed_again(monkeypatch):
     calls = []
     await dispatch.dispatch_findings(NODES, create_workspace(2), FINDINGS, 2, run_job)
     assert sorted(calls) == sorted((PLACEMENT.get_owner(index), index) for index in FINDINGS)
+
+
+async def test_nodes_that_lack_samples_replace_the_only_one_that_has_them():
+    holder = PLACEMENT.get_owner(0)
+    workspace = create_workspace(1, holders=[holder])
+    workspace.plan.geometry.finding_count = 1
+
+    async def run_job(node_index, index):
+        if node_index == holder:
+            raise UnavailableError("a worker process of the node has ended")
+        return node_index
+
+    assert workspace.select_finding_nodes(NODES) == [holder]
+    assert (await dispatch.dispatch_findings(NODES, workspace, [0], 1, run_job))[0] != holder
 
 
 def test_node_that_lacks_samples_keeps_findings_whose_standbys_lack_them_too():

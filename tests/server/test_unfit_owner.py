@@ -209,6 +209,21 @@ async def test_nodes_without_the_rows_replace_the_only_one_that_has_them(monkeyp
     assert results.keys() == set(SHARDS)
 
 
+async def test_unfit_node_repeats_no_shard_although_it_has_the_rows(monkeypatch):
+    monkeypatch.setattr(dispatch, "_estimate_decoding_seconds", lambda workspace: 0)
+    called_nodes = set()
+
+    async def list_row_counts(node_index, method, request):
+        return [0] * len(SHARDS)
+
+    async def run_job(node_index, shard_index):
+        called_nodes.add(node_index)
+
+    peers = Mock(call=list_row_counts, list_fit_nodes=lambda: FIT_NODES)
+    await dispatch.dispatch_shards(peers, NODES, create_workspace(), SHARDS, run_job)
+    assert called_nodes == set(FIT_NODES)
+
+
 def test_nodes_start_shards_without_a_request_only_if_they_have_the_inputs():
     def list_started_shards(node_index, cached_shards):
         peers = Mock(node_index=node_index, list_fit_nodes=lambda: FIT_NODES)

@@ -102,7 +102,8 @@ class Agent:
         self._predictions: Predictions | None = None
         self._predicted_part_id: str | None = None
         """None if the predictions cover the whole set, which counts in any round."""
-        self._has_missed_part = False
+        self._missed_part_count = 0
+        """Since the last saved upload."""
         self._finished_round_count = 0
         self._distill_error: str | None = None
         self._error: str | None = None
@@ -190,7 +191,7 @@ class Agent:
                 saved = self._client.upload_predictions(self._predictions, round_number=number)
                 # Equal predictions first resolve an upload that a kill left in an earlier round.
                 if saved.round == number:
-                    self._predictions, self._has_missed_part = None, False
+                    self._predictions, self._missed_part_count = None, 0
                     logger.info("The upload is saved in round %d.", number)
             case Step.WAIT_FOR_TEACHER:
                 self._commit_state(round=number)
@@ -201,14 +202,21 @@ class Agent:
                 self._commit_state(round=None)
 
     def _leave_missed_part(self, latest: Manifest | None) -> None:
-        """A site that is too slow for every part still trains."""
+        """A site that is too slow for every part still trains, after every second miss.
+
+        The prediction after the first miss starts as early in its round as it can.
+        """
         logger.warning(MISSED_PART_WARNING)
-        self._has_missed_part = True
+        self._missed_part_count += 1
+        if self._missed_part_count % 2:
+            return
         used_versions = [*self.state.lineage.versions, self._last_version]
         if self._mode is AgentMode.TRAIN and latest and latest.version not in used_versions:
-            self._wait_for_teacher(latest.round, latest)
+            self._wait_for_teacher(latest.round, latest, is_round_counted=False)
 
-    def _wait_for_teacher(self, round_number: int, latest: Manifest | None) -> None:
+    def _wait_for_teacher(
+        self, round_number: int, latest: Manifest | None, is_round_counted: bool = True
+    ) -> None:
         try:
             check = partial(_require_same_manifest, latest)
             teacher = self._client.wait_for_teacher(round_number, MAX_WAIT_SECONDS, on_poll=check)
@@ -217,7 +225,7 @@ class Agent:
         except RoundAbandonedError:
             check_open_task(self._client.transport)
             return
-        self._use_teacher(teacher.confirm_order())
+        self._use_teacher(teacher.confirm_order(), is_round_counted)
 
     def _find_receipt(self, round_number: int, current: RoundInfo) -> Receipt | None:
         """Return None too if a restore has lost the receipts of that finished round."""
@@ -331,7 +339,7 @@ class Agent:
             self._roll_back(latest)
         finally:
             if served is not None:
-                self._history.record_latest(served.manifest, served.document)
+                self._history.record_latest(served)
         return latest
 
     def _roll_back(self, latest: Manifest | None) -> None:
@@ -378,26 +386,26 @@ class Agent:
             self._warnings.append(warning)
         return proxy_set
 
-    def _use_teacher(self, teacher: Teacher) -> None:
+    def _use_teacher(self, teacher: Teacher, is_round_counted: bool) -> None:
         self._roll_back(teacher.manifest)
         if self._mode is AgentMode.PREDICT_ONLY:
             self._commit_round(self.state.lineage, teacher)
         elif teacher.version in self.state.lineage.versions or (teacher.codes == NAN_CODE).all():
             logger.warning("Teacher version %d has no new labels.", teacher.version)
             self._commit_state(round=None)
-        elif not self._distill_teacher(teacher):
+        elif not self._distill_teacher(teacher, is_round_counted):
             logger.error("Skipping teacher version %d.", teacher.version)
             self.skipped_teacher_count += 1
             self._commit_state(round=None)
         self._last_version = teacher.version
-        self._finished_round_count += 1
+        self._finished_round_count += is_round_counted
 
     def _commit_round(self, lineage: Lineage, teacher: Teacher) -> None:
         self._commit_state(
             lineage=lineage, round=None, last_round=teacher.round, last_round_at=datetime.now(UTC)
         )
 
-    def _distill_teacher(self, teacher: Teacher) -> bool:
+    def _distill_teacher(self, teacher: Teacher, is_round_counted: bool) -> bool:
         """Return False if every attempt failed. The site then still votes in the next round."""
         self._write_health("distilling")
         if self._mode is AgentMode.DOWNLOAD_ONLY:
@@ -418,7 +426,10 @@ class Agent:
         else:
             return False
         self._distill_error = None
-        self._commit_round(lineage, teacher)
+        if is_round_counted:
+            self._commit_round(lineage, teacher)
+        else:
+            self._commit_state(lineage=lineage)
         logger.info(
             "Version %d gave checkpoint %d, with score %.4f. The best is %d, with a gain of %+.4f.",
             *(teacher.version, lineage.latest.number, lineage.latest.score, lineage.best.number),
@@ -452,7 +463,7 @@ class Agent:
         error = self._error or self._distill_error or self.storage_error or self.repair_error
         rounds = self.state.last_round, self.state.last_round_at
         warnings = [*self._warnings, *self._model.warnings]
-        warnings += [MISSED_PART_WARNING] if self._has_missed_part else []
+        warnings += [MISSED_PART_WARNING] if self._missed_part_count else []
         if self._proxy_images and self._proxy_images.warning:
             warnings.append(self._proxy_images.warning)
         health = Health(error is None, activity, datetime.now(UTC), *rounds, error, warnings)

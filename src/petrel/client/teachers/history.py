@@ -11,6 +11,7 @@ import msgspec
 from petrel.client.errors import HistoryForkError, ProblemError, StateError, TransportError
 from petrel.client.network.transport import Transport
 from petrel.client.state import StateDirectory
+from petrel.client.teachers.wait import ServedManifest
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Receipt, Retraction
 
@@ -163,24 +164,31 @@ class HistoryChecker:
         except StateError as error:
             logger.warning("Cannot record the use of version %d: %s", manifest.version, error)
 
-    def record_latest(self, latest: Manifest, document: bytes) -> None:
+    def may_be_outdated(self, served: ServedManifest) -> bool:
+        """An empty state directory cannot show whether an earlier job saw a later version."""
+        cluster_id = served.manifest.cluster_id
+        return served.is_uncertain and self._state.read_newest_manifest(cluster_id) is None
+
+    def record_latest(self, served: ServedManifest) -> None:
         """Like `record_answer`, but only log a failure."""
         try:
-            self.record_answer(latest, document, retry_seconds=0)
+            self.record_answer(served, retry_seconds=0)
         except PetrelError as error:
-            logger.info("Cannot record version %d: %s", latest.version, error)
+            logger.info("Cannot record version %d: %s", served.manifest.version, error)
 
     def record_answer(
-        self, latest: Manifest, document: bytes, retry_seconds: float | None = None
+        self, served: ServedManifest, retry_seconds: float | None = None
     ) -> Manifest | None:
         """Record the cluster's answer, and return the newest version seen, unless that is lost.
 
-        Raises PetrelError. The retractions of `latest` apply to the cached teacher regardless.
+        Raises PetrelError. The retractions of `served` apply to the cached teacher regardless.
         """
-        with self.apply_retractions(latest):
+        with self.apply_retractions(latest := served.manifest):
+            if self.may_be_outdated(served):
+                return None
             if self.get_lost_version(latest.cluster_id, latest, retry_seconds) is not None:
                 return None
-            return self._state.record_manifest(latest, document)
+            return self._state.record_manifest(latest, served.document)
 
     @contextmanager
     def apply_retractions(self, manifest: Manifest) -> Iterator[None]:

@@ -81,24 +81,18 @@ class TeacherReader:
         self._store = TeacherStore(transport, state)
 
     def get_latest_manifest(self) -> Manifest | None:
-        if (served := fetch_latest_manifest(self._transport)) is None:
+        return self._accept_latest(fetch_latest_manifest(self._transport))
+
+    def _accept_latest(self, served: ServedManifest | None) -> Manifest | None:
+        if served is None:
             newest = self._read_newest_manifest(self._enrolments.find_enrolment())
             if newest and self._history.get_lost_version(newest.cluster_id, None):
                 raise _create_lost_version_error(newest)
-        elif (newest := self._record_answer(served)) is None:
+        elif (newest := self._history.record_answer(served)) is None:
             cluster_id = served.manifest.cluster_id
             raise _create_lost_version_error(self._state.read_newest_manifest(cluster_id))
         self._history.check_receipt(newest.round if newest else 0)
         return newest
-
-    def _record_answer(
-        self, served: ServedManifest, retry_seconds: float | None = None
-    ) -> Manifest | None:
-        """An empty state directory cannot show whether an earlier job saw a later version."""
-        manifest = served.manifest
-        if served.is_uncertain and self._state.read_newest_manifest(manifest.cluster_id) is None:
-            return None
-        return self._history.record_answer(manifest, served.document, retry_seconds)
 
     def get_cached_teacher(self, options: TeacherOptions) -> Teacher | None:
         if (enrolment := self._enrolments.read_stored()) is None or enrolment.site is None:
@@ -146,17 +140,19 @@ class TeacherReader:
         if (manifest := served.manifest).version != version:
             raise VerificationError(f"got version {manifest.version}; expected {version}")
         with self._history.apply_retractions(manifest):
-            if self._state.read_newest_manifest(manifest.cluster_id) is None:
-                # The caller has named this version, so an uncertain latest one is no obstacle.
-                self._state.record_manifest(manifest, served.document)
-            self.get_latest_manifest()
-            latest = self._state.record_manifest(manifest, served.document)
+            answer = fetch_latest_manifest(self._transport)
+            if answer and self._history.may_be_outdated(answer):
+                # The caller has named the version. A record would make it pass for the latest.
+                latest, should_record = answer.manifest, False
+            else:
+                self._accept_latest(answer)
+                latest, should_record = self._state.record_manifest(manifest, served.document), True
         if retraction := self._history.find_retraction(latest, version):
             logger.warning("%s", describe_retraction(version, retraction))
         codes = self._store.fetch_codes(manifest, options.on_progress)
         enrolment = self._enrolments.refresh_enrolment()
         teacher = self._build_teacher(manifest, codes, options, enrolment, prefers_own_set=True)
-        if retraction is None:
+        if should_record and retraction is None:
             self._store.record_download(manifest, codes)
         return replace(teacher, retraction=retraction)
 
@@ -174,7 +170,7 @@ class TeacherReader:
                     self._history.get_lost_version(enrolment.site.cluster_id, None, 0)
                 on_poll(None)
                 return False
-            is_usable = self._record_answer(served, retry_seconds=0) is not None
+            is_usable = self._history.record_answer(served, retry_seconds=0) is not None
             if served.manifest.round < round_number or not is_usable:
                 on_poll(served.manifest)
             return is_usable

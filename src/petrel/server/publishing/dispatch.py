@@ -38,20 +38,28 @@ async def dispatch_findings(
         time.monotonic() + STANDBY_DELAY_SECONDS,
     )
     nodes = workspace.select_finding_nodes(fit_nodes)
+    assignees = {index: placement.get_assignee(index, nodes) for index in findings if nodes}
     results: dict[int, Result] = {}
 
     def has_inputs(node_index: int, index: int) -> bool:
-        return workspace.is_urgent and placement.is_owner_or_standby(node_index, index)
+        is_prepared = node_index in nodes and placement.is_owner_or_standby(node_index, index)
+        return workspace.is_urgent and is_prepared
 
     async def run_unfinished_job(node_index: int, index: int) -> Result:
-        if node_index != placement.get_assignee(index, nodes):
+        if node_index != assignees[index]:
             await asyncio.sleep(standbys_start_at - time.monotonic())
         if index not in results:
             results.setdefault(index, await run_job(node_index, index))
         return results[index]
 
     return await dispatch_jobs(
-        findings, nodes, placement, jobs_per_node, run_unfinished_job, has_inputs
+        findings,
+        fit_nodes,
+        placement,
+        jobs_per_node,
+        run_unfinished_job,
+        has_inputs,
+        assignees=assignees,
     )
 
 
