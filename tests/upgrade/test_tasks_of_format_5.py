@@ -6,7 +6,9 @@ import sys
 
 import pytest
 
+from petrel.metadata.records import FORMAT_VERSION
 from petrel.protocol.tasks import get_task_route
+from tests.admin.operator_support import wait_until
 from tests.release import RELEASE_0_5, build_publication_stall, install_release
 from tests.upgrade.conftest import Release
 from tests.upgrade.released_cluster import (
@@ -76,4 +78,25 @@ def test_second_task_keeps_its_rounds_versions_and_keys(tmp_path, is_restored):
             cluster.upload_sites(round_number, range(SITE_COUNT // 2, SITE_COUNT))
         cluster.close_round(sys.executable, round_number)
         check_labels(cluster.wait_for_labels(version))
+        cluster.check_receipts(receipts)
+
+
+def test_release_refuses_migrated_data_and_its_backup(tmp_path):
+    (tmp_path / "release").mkdir()
+    python = str(install_release(tmp_path / "release", commit=RELEASE_0_5))
+    with SecondTaskCluster(tmp_path, Release(5, python), node_count=1) as cluster:
+        receipts = cluster.upload_sites(1, range(3))
+        cluster.upgrade_nodes()
+        cluster.run_operator_command(sys.executable, "backup", "create", tmp_path / "backup")
+        cluster.stop_nodes()
+
+        arguments = "backup", "restore", tmp_path / "backup", cluster.directory
+        refusal = cluster.run_command(python, None, *arguments, check=False)
+        cluster.start_nodes(python)
+
+        expected_text = f"has format version {FORMAT_VERSION}"
+        assert expected_text in refusal.stderr
+        wait_until(lambda: not cluster.is_running(0), 60)
+        assert expected_text in cluster.get_log_path(0).read_text()
+        cluster.upgrade_nodes()
         cluster.check_receipts(receipts)

@@ -204,7 +204,10 @@ def convert_next_batch(transaction: Transaction) -> bool:
 
 def finish_migration(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
     cluster = transaction.get(records.CLUSTER)
-    if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
+    if cluster is None or cluster.format_version >= records.FORMAT_VERSION:
+        return
+    # Format 6 only adds records and fields, and rule 7 reads the statistics of rule 6.
+    if cluster.format_version < 5:
         transaction.delete_all(KEY_HISTORIES)
         transaction.delete_all(SCHEDULE_SHIFTS)
         delete_acceptances(transaction)
@@ -216,6 +219,4 @@ def finish_migration(transaction: Transaction, rule: RoundRule, now: datetime) -
         # The current rule finishes these rounds, and cannot use an earlier rule's statistics.
         for round_ in list_backlog(transaction.snapshot):
             transaction.delete(records.STATISTICS, round_.number)
-        transaction.put(
-            records.CLUSTER, "", replace(cluster, format_version=records.FORMAT_VERSION)
-        )
+    transaction.put(records.CLUSTER, "", replace(cluster, format_version=records.FORMAT_VERSION))

@@ -8,7 +8,7 @@ from petrel.etcd.transaction import Table
 from petrel.placement.membership import Membership
 from petrel.protocol.settings import Settings
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 
 
 class Cluster(Struct, frozen=True):
