@@ -14,6 +14,7 @@ from tests.admin.disk_copies import copy_disks, roll_back_disks, roll_back_witho
 from tests.admin.operator_support import run_json_command
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
+from tests.admin.task_network import TaskNetwork
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, lower_noise_for_one_round
 
@@ -243,3 +244,19 @@ def test_dismissal_whose_reply_is_lost_discards_only_one_fork(network, monkeypat
 
     status = operator.get_status()
     assert status.fork is None and status.unconfirmed_fork is not None
+
+
+def test_acknowledged_evidence_of_a_retired_key_stops_the_other_tasks(network):
+    with TaskNetwork(network, "chest") as chest:
+        rotate_keys(network)
+        network.operator.abandon_round(2)
+        lost = replace(network.operator.list_teachers(1)[0], version=9)
+        lost = sign_document(lost, list_key_pairs(network)[0].private_key)
+        with pytest.raises(ProblemError, match="no current key"):
+            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+        assert chest.operator.get_status().fork is None
+
+        assert "chest still waits" in run_operator_command(network, *ACKNOWLEDGE, "--declare")
+
+        run_operator_command(network, *ACKNOWLEDGE, "--task", "chest")
+        assert not any(task.needs_recovery for task in network.operator.list_tasks())

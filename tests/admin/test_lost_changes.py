@@ -258,6 +258,20 @@ def test_retraction_of_only_lost_versions_needs_no_repetition(network):
     run_operator_command(network, *CONFIRM)
 
 
+def test_kept_round_waits_if_the_lost_history_retracted_its_version(network):
+    round_number = network.upload_round()[0].round
+    copy_disks(network.cluster)
+    lost = network.operator.retract_teachers(network.close_round(round_number), "test")
+    roll_back_disks(network.cluster)
+    with pytest.raises(ProblemError, match="history_forked"):
+        present_manifest(network, lost)
+
+    output = run_operator_command(network, "teacher", "acknowledge-fork")
+
+    assert f"petrel round abandon {round_number}" in output
+    assert network.operator.get_status().pause.needs_confirmation
+
+
 def test_declined_retraction_blocks_no_later_confirmation(network):
     create_backup(network)
     lost = network.operator.retract_teachers(2, "test")

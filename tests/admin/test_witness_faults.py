@@ -18,7 +18,7 @@ from petrel.server.witness_bucket import WitnessBucket
 from petrel.storage.buckets import Bucket
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import wait_until
-from tests.admin.recovery_support import run_operator_command
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
 from tests.admin.test_object_storage import configure_witness, server, store  # noqa: F401
@@ -43,6 +43,16 @@ async def run_beside_hung_requests():
     await asyncio.to_thread(barrier.wait)
 
 uvloop.run(run_beside_hung_requests())
+"""
+
+FAST_CLOCK_CODE = """
+import sys, time
+from petrel.cli.main import main
+
+get_time = time.time
+time.time = lambda: get_time() + 86400
+if __name__ == "__main__":
+    main(sys.argv[sys.argv.index("petrel") + 1 :])
 """
 
 
@@ -88,6 +98,46 @@ def test_witness_reveals_a_lost_task_once(store, network):  # noqa: F811
     assert wait_until(lambda: network.operator.get_status().fork).reporter == "the witness"
     output = run_operator_command(network, "teacher", "dismiss-fork", exit_code=1)
     assert "the lost task 'chest'" in output
+    run_operator_command(network, "teacher", "acknowledge-fork", "--yes")
+    copy_disks(network.cluster)
+    run_operator_command(network, "status", "--wait", 120)
+
+
+def test_lost_task_is_revealed_after_a_restore_on_a_fast_clock(store, network, tmp_path):  # noqa: F811
+    """The restore gives up one task. The rollback loses another, which has no version."""
+    cluster, cluster_id = network.cluster, network.operator.get_status().cluster_id
+
+    def add_task(task):
+        run_operator_command(network, "task", "add", task, "--images=300", "--findings=2")
+        wait_until(lambda: f"{cluster_id}/{task}.task.json" in store.list_objects("witness"))
+
+    create_backup(network)
+    copy_disks(cluster)  # It restarts the node, which then uses the witness.
+    add_task("bone")
+    cluster.python = tmp_path / "python"
+    cluster.python.write_text(f"#!{sys.executable}\n{FAST_CLOCK_CODE}")
+    cluster.python.chmod(0o755)
+    restore_backup(network)
+    cluster.python = sys.executable
+    copy_disks(cluster)
+    run_operator_command(network, "status", "--wait", 120)
+    add_task("chest")
+
+    roll_back_disks(cluster)
+
+    assert wait_until(lambda: network.operator.get_status().fork).lost_task == "chest"
+
+
+def test_lost_task_of_release_0_5_is_revealed_once(store, network):  # noqa: F811
+    """That release stored only the task's manifest."""
+    name = f"{network.operator.get_status().cluster_id}/chest.json"
+    network.publish_round()
+    manifest = replace(network.operator.list_teachers(1)[0], task="chest")
+    Bucket(f"s3://{BUCKET}/witness").replace_object(name, msgspec.json.encode(manifest), None)
+
+    copy_disks(network.cluster)
+
+    assert wait_until(lambda: network.operator.get_status().fork).lost_task == "chest"
     run_operator_command(network, "teacher", "acknowledge-fork", "--yes")
     copy_disks(network.cluster)
     run_operator_command(network, "status", "--wait", 120)

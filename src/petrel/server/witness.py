@@ -15,8 +15,9 @@ import structlog
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.cluster.task_views import list_task_names
 from petrel.metadata.records import FORK, KEYS
-from petrel.metadata.recovery.forks import declare_fork, record_evidence
-from petrel.metadata.recovery.high_water_marks import precedes_last_recovery
+from petrel.metadata.recovery.fork_evidence import record_evidence
+from petrel.metadata.recovery.forks import declare_fork
+from petrel.metadata.recovery.high_water_marks import get_clock_number, get_last_lost_round
 from petrel.metadata.teachers.publication import get_latest_teacher, get_latest_version
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Manifest
@@ -30,8 +31,19 @@ from petrel.storage.buckets import BucketError, WriteConflictError
 
 REPORTER = "the witness"
 FIRST_CHECK_SECONDS = 15
+TASK_SUFFIX = ".task.json"
 
 logger = structlog.get_logger()
+
+
+class TaskRecord(msgspec.Struct, frozen=True):
+    """A further task existed while the default task had this `last_lost_round`.
+
+    Every recovery raises that number. So a cluster without the task has given it up if its number
+    is higher, and has lost it otherwise.
+    """
+
+    last_lost_round: int
 
 
 class Witness:
@@ -47,7 +59,7 @@ class Witness:
         self._bucket, self._node_path = bucket, directory.path
         self._prefix = f"{directory.config.cluster_id}/"
         self._name = f"{self._prefix}{store.task}"
-        self._needs_task_check = store.task == DEFAULT_TASK
+        self._needs_task_check = True
         self._store, self._handlers = store, handlers
         self._first_check = asyncio.Event()
         self.has_failed = False
@@ -63,6 +75,10 @@ class Witness:
         if self._bucket.url is None:
             return
         try:
+            if self._needs_task_check and self._store.task != DEFAULT_TASK:
+                name = f"{self._name}{TASK_SUFFIX}"
+                await self._update_copy(name, self._check_task, self._encode_task)
+                self._needs_task_check = False
             # The key comes first: a cluster that has lost it can verify the manifest only with it.
             await self._update_copy(f"{self._name}.key.json", self._check_key, self._encode_key)
             await self._update_copy(f"{self._name}.json", self._check_manifest, self._get_manifest)
@@ -82,18 +98,28 @@ class Witness:
         return await self._bucket.run_request(lambda bucket: bucket.read_object(name))
 
     async def _check_lost_tasks(self) -> None:
-        """Record a fork if a task that the cluster lacks has published since the last recovery."""
+        """Record a fork if a task that the cluster lacks has existed since the last recovery."""
         names = await self._bucket.run_request(lambda bucket: bucket.list_objects(self._prefix))
         snapshot = await self._store.read_snapshot()
-        known_names = {f"{self._prefix}{task}.json" for task in list_task_names(snapshot)}
-        for name in names.keys() - known_names:
-            with suppress(FileNotFoundError, msgspec.DecodeError):  # A key is not a manifest.
-                manifest = msgspec.json.decode((await self._read_object(name))[0], type=Manifest)
-                if not precedes_last_recovery(snapshot, manifest.published_at):
-                    logger.error("task lost", lost_task=manifest.task, version=manifest.version)
-                    now = await self._handlers.fetch_fork_time()
-                    fork = Fork(None, REPORTER, now, lost_task=manifest.task)
-                    await self._store.run_transaction(record_evidence, fork)
+        tasks = {name.removeprefix(self._prefix).partition(".")[0] for name in names}
+        for task in sorted(tasks.difference(list_task_names(snapshot))):
+            record = await self._read_task_record(task)
+            if record and record.last_lost_round >= get_last_lost_round(snapshot):
+                logger.error("task lost", lost_task=task)
+                now = await self._handlers.fetch_fork_time()
+                fork = Fork(None, REPORTER, now, lost_task=task)
+                await self._store.run_transaction(record_evidence, fork)
+
+    async def _read_task_record(self, task: str) -> TaskRecord | None:
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            content, _ = await self._read_object(f"{self._prefix}{task}{TASK_SUFFIX}")
+            return msgspec.json.decode(content, type=TaskRecord)
+        # Release 0.5.0 stored only the manifest. Every recovery skips to the clock's number.
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            content, _ = await self._read_object(f"{self._prefix}{task}.json")
+            published_at = msgspec.json.decode(content, type=Manifest).published_at
+            return TaskRecord(get_clock_number(published_at) - 1)
+        return None
 
     async def _update_copy(
         self,
@@ -117,6 +143,16 @@ class Witness:
             raise
         if (latest := get_latest()) and latest != content:
             await self._bucket.run_request(lambda bucket: bucket.replace_object(name, latest, etag))
+
+    def _get_task_record(self) -> TaskRecord:
+        return TaskRecord(get_last_lost_round(self._store.snapshot.select_task(DEFAULT_TASK)))
+
+    def _encode_task(self) -> bytes:
+        return msgspec.json.encode(self._get_task_record())
+
+    async def _check_task(self, content: bytes) -> bool:
+        stored = msgspec.json.decode(content, type=TaskRecord)
+        return stored.last_lost_round >= self._get_task_record().last_lost_round
 
     def _encode_key(self) -> bytes | None:
         """The first generation has no endorsement, and no cluster can lose it."""

@@ -6,7 +6,8 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
 from petrel.metadata.access.enrolment import read_newest_round
-from petrel.metadata.recovery.forks import record_evidence, record_unknown_key
+from petrel.metadata.recovery.fork_evidence import record_evidence
+from petrel.metadata.recovery.forks import record_unknown_key
 from petrel.metadata.recovery.high_water_marks import is_key_in_use
 from petrel.metadata.teachers.publication import require_single_history
 from petrel.protocol.errors import ConflictError

@@ -33,8 +33,6 @@ LOST_HISTORIES = Table("lost-histories", LostHistory, "task")
 """By range of versions. They are never deleted."""
 LOST_TASKS = Table("lost-tasks", float, "cluster")
 """By name: the estimated zCDP loss of each task that a restore or a rollback has lost."""
-LAST_RECOVERY = Table("last-recovery", datetime, "task")
-"""The time of the last restore or acknowledged fork. Release 0.5.0 did not record it."""
 HISTORY_IDS = Table("history-ids", list[str], "task")
 """The random ID of each recovery since format 5, oldest first."""
 LAST_ROLLBACK = Table("last-rollback", str, "cluster")

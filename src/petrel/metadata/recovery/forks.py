@@ -12,81 +12,26 @@ from msgspec.structs import replace
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
-from petrel.metadata.cluster.task_views import list_task_transactions
 from petrel.metadata.recovery import high_water_marks
+from petrel.metadata.recovery.fork_evidence import record_evidence
 from petrel.metadata.recovery.high_water_marks import find_lost_history
-from petrel.metadata.recovery.lost_history import estimate_fork, revise_rho
+from petrel.metadata.recovery.lost_history import revise_rho
 from petrel.metadata.recovery.lost_retractions import record_lost_retraction
 from petrel.metadata.recovery.recoveries import has_receipts, replace_rounds
 from petrel.metadata.rounds.queries import RoundRule, get_newest_round, list_rounds
-from petrel.metadata.teachers.publication import list_versions
 from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.messages import Manifest, Retraction
 from petrel.protocol.operator.access import KeyGeneration
-from petrel.protocol.recovery.forks import Fork, ForkAssumptions
+from petrel.protocol.recovery.forks import Fork
 from petrel.protocol.signing_keys import SigningKey
 
 MAX_UNCONFIRMED_LEAD = 10**7
 """How far the numbers of a possibly forged document may be ahead of the clock's."""
-MAX_ESTIMATED_RHO = 1e15
-"""A forged manifest could otherwise cause an infinite estimate, which JSON cannot hold."""
 
 
 def get_fork(snapshot: Snapshot) -> Fork | None:
     """Return the fork that an acknowledgement would end."""
     return snapshot.get(records.FORK) or snapshot.get(records.UNCONFIRMED_FORK)
-
-
-def record_evidence(transaction: Transaction, fork: Fork) -> None:
-    """Merge `fork` into the recorded evidence. Idempotent.
-
-    All tasks are in one etcd, so new proof stops the others too: each may have lost versions.
-    """
-    recorded = transaction.get(records.FORK)
-    if fork.is_confirmed and (recorded is None or (fork.lost_key and not recorded.lost_key)):
-        for view in list_task_transactions(transaction):
-            if view.snapshot.task != transaction.snapshot.task and not _has_recovered(view, fork):
-                _merge_evidence(
-                    view, Fork(None, fork.reporter, fork.detected_at, lost_key=fork.lost_key)
-                )
-    _merge_evidence(transaction, fork)
-
-
-def _has_recovered(transaction: Transaction, fork: Fork) -> bool:
-    """Whether the task already uses the key whose loss is the evidence."""
-    return high_water_marks.is_key_in_use(transaction.snapshot, fork.lost_key or "")
-
-
-def _merge_evidence(transaction: Transaction, fork: Fork) -> None:
-    transaction.require_no_puts(records.LOST_HISTORIES)
-    transaction.require_unchanged(records.KEYS)
-    table, merged = records.FORK if fork.is_confirmed else records.UNCONFIRMED_FORK, fork
-    if recorded := transaction.get(table):
-        merged = replace(
-            max(recorded, fork, key=lambda each: (each.seen_version, each.seen_round)),
-            detected_at=recorded.detected_at,
-            lost_key=recorded.lost_key or fork.lost_key,
-            lost_task=recorded.lost_task or fork.lost_task,
-            endpoints_version=max(recorded.endpoints_version, fork.endpoints_version),
-        )
-    else:
-        # A proof of the cluster key from the lost history must not be valid again.
-        state = records.ClusterKeyState(f"{fork.detected_at:%s%f}")
-        transaction.put(records.CLUSTER_KEY_STATE, "", state)
-    if merged != recorded or merged.estimated_rho is None:
-        rho = max(
-            _estimate_rho(transaction.snapshot, merged), recorded.get_rho() if recorded else 0
-        )
-        transaction.put(table, "", replace(merged, estimated_rho=rho))
-        details = {
-            "version": fork.seen_version,
-            "round": fork.seen_round,
-            "signature": fork.manifest.signature if fork.manifest else None,
-            "lost_key": fork.lost_key,
-            "endpoints_version": fork.endpoints_version,
-            "is_confirmed": fork.is_confirmed,
-        }
-        record_action(transaction, fork.detected_at, fork.reporter, "fork.report", **details)
 
 
 def record_lost_document(
@@ -237,13 +182,3 @@ def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
 def _is_plausible(fork: Fork) -> bool:
     max_number = high_water_marks.get_clock_number(fork.detected_at) + MAX_UNCONFIRMED_LEAD
     return max(fork.seen_version, fork.seen_round) <= max_number
-
-
-def _estimate_rho(snapshot: Snapshot, fork: Fork) -> float:
-    """An acknowledgement estimates it again, with the archive and the cluster directory."""
-    manifests = [version.manifest for version in list_versions(snapshot)]
-    start = snapshot.get(records.FIRST_START) or fork.detected_at
-    if manifests and manifests[0].parent_version and not fork.seen_round:
-        start = manifests[0].published_at  # The earlier versions are archived.
-    estimate, _ = estimate_fork(snapshot, fork, manifests, start, ForkAssumptions())
-    return max(0.0, min(MAX_ESTIMATED_RHO, estimate.rho))

@@ -48,13 +48,6 @@ def get_last_lost_round(snapshot: Snapshot) -> int:
     return max((lost.last_round for lost in lost_histories), default=0)
 
 
-def precedes_last_recovery(snapshot: Snapshot, time: datetime) -> bool:
-    """A recovery without a recorded time has skipped at least to the clock's round number."""
-    if recovered_at := snapshot.get(records.LAST_RECOVERY):
-        return time < recovered_at
-    return get_clock_number(time) <= get_last_lost_round(snapshot)
-
-
 def get_history_id(snapshot: Snapshot) -> str:
     """Return the ID that the last recovery drew, or "" before the first one."""
     return (snapshot.get(records.HISTORY_IDS) or [""])[-1]

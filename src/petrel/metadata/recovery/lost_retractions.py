@@ -68,6 +68,21 @@ def record_lost_retraction(
     )
 
 
+def describe_retracted_rounds(
+    seen: Manifest | None, lost: LostHistory, kept_rounds: Sequence[records.Round]
+) -> str | None:
+    """Describe a retraction in `seen` of lost versions, which may be those of `kept_rounds`."""
+    retractions = seen.retractions if seen and kept_rounds else []
+    for retraction in retractions:
+        if retraction.last_version >= lost.first_version:
+            commands = ", ".join(f"`petrel round abandon {each.number}`" for each in kept_rounds)
+            return (
+                f"The lost history retracted version {retraction.first_version}, and an "
+                f"unpublished round may have the same uploads. To discard them, run {commands}"
+            )
+    return None
+
+
 def would_repeat_lost_retraction(snapshot: Snapshot, first_version: int) -> bool:
     """Whether a retraction from `first_version` to the latest version covers a lost one."""
     retractions = snapshot.get_all(LOST_RETRACTIONS).values()

@@ -12,8 +12,12 @@ from petrel.metadata.cluster.membership import get_membership
 from petrel.metadata.proxy_sets.updates import keep_updates_pending
 from petrel.metadata.records import Round
 from petrel.metadata.recovery import lost_changes
-from petrel.metadata.recovery.high_water_marks import CLOCK_EPOCH, is_key_in_use
-from petrel.metadata.recovery.lost_retractions import record_lost_retraction
+from petrel.metadata.recovery.fork_evidence import stop_other_tasks
+from petrel.metadata.recovery.high_water_marks import CLOCK_EPOCH, find_lost_history, is_key_in_use
+from petrel.metadata.recovery.lost_retractions import (
+    describe_retracted_rounds,
+    record_lost_retraction,
+)
 from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
 from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_settings, list_rounds
 from petrel.metadata.rounds.transitions import create_round, mark_round_abandoned
@@ -41,7 +45,6 @@ def begin_recovery(
 ) -> None:
     """Give up the numbers of `lost` for ever, and continue under the random `history_id`."""
     transaction.put(records.LOST_HISTORIES, lost.record_name, lost)
-    transaction.put(records.LAST_RECOVERY, "", now)
     earlier_ids = transaction.get(records.HISTORY_IDS) or []
     transaction.put(records.HISTORY_IDS, "", [*earlier_ids, history_id])
     transaction.delete(records.FORK, "")
@@ -114,6 +117,8 @@ def acknowledge_fork(
     if recorded != fork:
         raise ConflictError("the evidence of the fork has changed; review it again")
     transaction.delete(records.UNCONFIRMED_FORK, "")
+    if not fork.is_confirmed and find_lost_history(snapshot, fork.seen_version) is None:
+        stop_other_tasks(transaction, Fork(None, actor, now))  # The operator has confirmed it.
     start = lost.diverged_after or snapshot.get(records.FIRST_START) or CLOCK_EPOCH
     charge_lost_tasks(transaction, lost_tasks, start, now)
     if fork.lost_key:
@@ -137,6 +142,7 @@ def acknowledge_fork(
     if may_be_undone and (newest := get_newest_round(snapshot)) in abandoned:
         cause = cause or lost_changes.describe_withdrawn_images(snapshot, newest)
     cause = cause or lost_changes.describe_outdated_round(snapshot, kept)
+    cause = cause or describe_retracted_rounds(fork.manifest, lost, kept)
     pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
     begin_recovery(transaction, lost, history_id, abandoned, pause, rule, now)
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}

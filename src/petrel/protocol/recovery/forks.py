@@ -40,8 +40,8 @@ class Fork(Struct, frozen=True):
 
     `manifest`, or else `receipt`, is the newest document that the cluster signed and lacks. Without
     `is_confirmed`, a retired key signed it. `lost_key` is the public key of a lost rotation, and
-    `endpoints_version` is that of a lost change of the nodes. `lost_task` has a version in the
-    witness. With none of the five, an operator has declared the fork.
+    `endpoints_version` is that of a lost change of the nodes. `lost_task` is a task that only
+    the witness has. With none of the five, an operator has declared the fork.
     """
 
     manifest: Manifest | None
@@ -70,7 +70,7 @@ class Fork(Struct, frozen=True):
         if self.manifest is not None:
             return f"{self.reporter} saw a version {self.manifest.version} that the cluster lacks"
         if self.lost_task is not None:
-            return f"{self.reporter} has a version of the lost task {self.lost_task!r}"
+            return f"{self.reporter} has a record of the lost task {self.lost_task!r}"
         if self.lost_key is not None:
             return f"{self.reporter} has keys of a rotation that the cluster lacks"
         if self.endpoints_version:
