@@ -199,6 +199,7 @@ def test_tasks_survive_a_key_rotation_and_a_restore(tmp_path):
         with chest.create_client(1) as client:
             restored = client.get_teacher(1, proxy_set_id=chest.first_set_id)
         assert np.array_equal(restored.labels, teacher.labels)
+        assert download_teacher(chest).manifest == teacher.manifest
         version = chest.publish_round()
         assert download_teacher(chest).version == version > 2
 

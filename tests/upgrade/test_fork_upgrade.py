@@ -62,8 +62,13 @@ def test_unconfirmed_fork_keeps_its_shifted_schedules_and_the_released_sdk(tmp_p
         cluster.upload_sites(number, range(1, SITE_COUNT))
         cluster.end_round(number, "close")
         labels = cluster.wait_for_labels(version)
-        for arguments in (["download", "--output", tmp_path / "labels.npy"], ["report"]):
+        for arguments in (["download", "--output", tmp_path / "labels.csv"], ["report"]):
             cluster.run_command(python, cluster.get_site_path(0), *arguments)
+        table = np.genfromtxt(tmp_path / "labels.csv", delimiter=",", skip_header=1)
+        np.testing.assert_allclose(table[:, 1:], labels, rtol=2e-3)
+        arguments = cluster.get_site_path(0), "download", "--output", tmp_path / "labels.npy"
+        assert "proxy-set accept" in cluster.run_command(python, *arguments, check=False).stderr
+        cluster.run_command(sys.executable, *arguments, "--proxy-set-id", cluster.proxy_set_id)
         assert operator.list_teachers(1)[0].history_id
         assert np.array_equal(np.load(tmp_path / "labels.npy"), labels, equal_nan=True)
 
