@@ -26,6 +26,13 @@ def check_versions(logits, faulty_count, min_coverage, max_wrong_share=0.01):
         assert np.isfinite(labels).mean() >= min_coverage
 
 
+def check_site_order(logits, faulty_count, are_colluders_last):
+    votes = np.roll(expit(logits), -faulty_count * are_colluders_last, axis=0)
+    for labels in combine_rounds([votes] * 3):
+        assert find_wrong_labels(labels, expit(logits[faulty_count:])).sum() <= 1
+        assert np.isfinite(labels).mean() >= 0.15
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_image_type_with_little_weight_does_not_make_the_labels_oscillate(seed):
     rng = np.random.default_rng(seed)
@@ -66,6 +73,33 @@ def test_colluders_keep_their_limit_if_honest_sites_of_one_type_seem_correlated(
     logits[15::6] += rng.normal(0, 1, logits[15::6].shape)
 
     check_versions(logits, 15, 0.15)
+
+
+@pytest.mark.parametrize("are_colluders_last", [False, True])
+@pytest.mark.parametrize(("abstention_share", "offset"), [(0, 5), (0.02, 5), (0.15, 8)])
+def test_honest_generalists_do_not_displace_colluders_from_their_limit(
+    are_colluders_last, abstention_share, offset
+):
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 30, [14] * 5, 0.2)
+    logits[15:30] += rng.normal(0, 1.3, (15, IMAGE_COUNT))
+    offsets = rng.choice([-offset, offset], IMAGE_COUNT)
+    offsets[::50] = 5
+    logits[:15] += offsets
+    logits[:15][rng.random((15, IMAGE_COUNT)) < abstention_share] = np.nan
+
+    check_site_order(logits, 15, are_colluders_last)
+
+
+def test_colluders_with_opposite_errors_keep_their_limit_beside_correlated_generalists():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 30, [14] * 5, 0.2)
+    logits[15:30] += rng.normal(0, 2, IMAGE_COUNT)
+    offsets = np.outer(np.resize([-1, 1], 15), rng.choice([-5, 5], IMAGE_COUNT))
+    offsets[:, ::20] = 6
+    logits[:15] += offsets
+
+    check_site_order(logits, 15, are_colluders_last=True)
 
 
 def test_honest_scattered_sites_that_score_all_types_keep_most_labels_trusted():

@@ -150,7 +150,7 @@ def analyze_finding(
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
     if inputs.settings.enable_collusion_filter:
         sites["group"][:, 0] = limit_dominant_sites(
-            inputs, sample.votes, calibrated.is_covered, calibration, sites[:, 0]
+            inputs, codes, center_codes, calibrated.is_covered, calibration, sites[:, 0]
         )
     parent_state = sample.parent_state
     if _has_dominant_limited_sites(inputs, sample, sites, calibrated.is_covered):

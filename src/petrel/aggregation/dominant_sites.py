@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.calibration import Calibration
+from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Mask
+from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.site_rows import count_votes
 from petrel.aggregation.statistics import Group
 from petrel.protocol.codes import NAN_CODE, Codes
@@ -28,6 +29,7 @@ MAX_SCATTER_RATIO = 2
 def limit_dominant_sites(
     inputs: RoundInputs,
     votes: Codes,
+    center_codes: Integers,
     is_covered: Mask,
     calibration: Calibration,
     sites: NDArray[Any],
@@ -36,8 +38,9 @@ def limit_dominant_sites(
 
     Colluders with independent errors form no correlated group, so scattered sites are candidates
     too. And the colluders' pull on the centers can make an image type's honest sites a correlated
-    group. So if the candidates have a majority of a covered image's `votes` [site, image], only
-    the fault budget of them, with the most votes, is limited. The collusion scan's limits stay.
+    group. So if the candidates have a majority of a covered image's calibrated `votes`
+    [site, image], only the fault budget of them is limited: those with the most influence on
+    `center_codes` [image], including ties. The collusion scan's limits stay.
     """
     groups: Codes = sites["group"]
     budget, is_counted = inputs.fault_budgets[0], sites["prior"] > 0
@@ -51,11 +54,24 @@ def limit_dominant_sites(
     rows = np.flatnonzero(is_limited)
     has_voted = votes[rows][:, is_covered] != NAN_CODE
     if (2 * has_voted.sum(axis=0) >= vote_counts).any():
-        excess_rows = rows[np.argsort(-has_voted.sum(axis=1), kind="stable")[budget:]]
+        residuals = (votes[rows][:, is_covered] - center_codes[is_covered]) * has_voted
+        influences = _measure_influences(residuals)
+        excess_rows = rows[influences < np.sort(influences)[-budget:][0]]
         is_limited[excess_rows] = groups[excess_rows] == Group.CONCENTRATED
     if not is_dominant(int(has_voted[is_limited[rows]].sum()), int(vote_counts.sum())):
         return groups
     return np.asarray(np.maximum(groups, Group.CORRELATED.value) * is_limited, np.uint8)
+
+
+def _measure_influences(residuals: Integers) -> Doubles:
+    """Return [site]: the sum of the positive products of its `residuals` [site, image] with all.
+
+    The errors of a group add up, so its members rank above independent sites with equal errors.
+    Negative products would let colluders cancel their rank with opposite errors. The sums are
+    integers below 2**53, and so are exact on every CPU.
+    """
+    values = residuals.astype(np.float64)
+    return np.asarray((values @ values.T).clip(min=0).sum(axis=1))
 
 
 def is_dominant(limited_vote_count: int, vote_count: int) -> bool:
