@@ -145,6 +145,22 @@ def test_colluders_cannot_raise_a_class_far_above_honest_votes_of_one_half(one_h
         assert np.isfinite(labels).mean() > 0.35
 
 
+@pytest.mark.parametrize(("class_count", "model_count"), [(9, 3), (10, 3), (20, 3), (14, 2)])
+def test_colluders_cannot_raise_a_class_far_above_an_ensembles_vote_shares(
+    class_count, model_count
+):
+    generator = np.random.default_rng(0)
+    logits = generator.normal(0, 1, (IMAGE_COUNT, class_count))
+    scores = logits + generator.gumbel(size=(model_count, SITE_COUNT, *logits.shape))
+    votes = np.eye(class_count)[scores.argmax(axis=-1)].mean(axis=0)
+    honest_votes = votes[FAULTY_COUNT:]
+    votes[:FAULTY_COUNT] = np.eye(class_count)[honest_votes.mean(axis=0).argmax(axis=1)]
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, honest_votes) <= 1 + 0.01 * (labels > 0.5).sum()
+        assert np.isfinite(labels).mean() > 0.25
+
+
 @cache
 def combine_changed_grades(deviation, secret_byte):
     """Return the wrong labels of each of 12 versions, and the trusted share of the last.

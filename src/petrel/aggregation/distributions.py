@@ -35,6 +35,10 @@ SPREAD_QUANTILE = 1 / 4
 MIN_ROW_SUM = 0.99
 MAX_EXCESS_CODES = 20
 """1.4 logits: how far the projection may raise a label above the votes of the sampled images."""
+REDISTRIBUTION_MARGIN_CODES, REDISTRIBUTED_LABEL_MARGIN_CODES = 27, 10
+"""Below a label's limit, without hard votes: where the lowest labels start to rise instead, and
+where a label must end if the shift alone would exceed the limit. The limit is too inexact to be a
+label: faulty sites raise it by several codes (journal/bugs/labels-stop-at-their-limit.md)."""
 CENTER_MARGIN_CODES = 14
 """How far the noise takes a center above all of its votes. With 7, some exceeded every limit."""
 IMAGES_PER_OUTLIER = 100
@@ -94,7 +98,7 @@ def project_state(
     `max_raised_codes`. With hard votes, only the second limits a rise, a low center takes no part
     in the shift, and a center with a negative run length withholds its row until its label is near
     0. A row is provisional if such a center shifts far from below MIN_TRUSTED_SHARE_CODE. Before a
-    label exceeds `max_raised_codes`, or one of split hard votes rises by over MIN_SHIFT_LIMIT, the
+    label nears `max_raised_codes`, or one of split hard votes rises by over MIN_SHIFT_LIMIT, the
     row's lowest labels rise to MAX_CHANGE_CODE. A multi-label task's state is returned unchanged.
     """
     if not settings.has_classes:
@@ -107,13 +111,17 @@ def project_state(
     shifted = project_codes(codes, np.where(is_hard & (codes <= MAX_LOW_CODE), codes, MAX_CODE))
     max_raised_codes = _get_max_raised_codes(codes, findings)
     max_codes = np.where(is_hard & (codes < MIN_HIGH_CODE), codes + MIN_SHIFT_LIMIT, MAX_CODE)
-    max_codes = max_raised_codes.clip(codes, max_codes)
+    has_margins = ~is_hard & (max_raised_codes < MAX_CODE)
+    max_codes = (max_raised_codes - REDISTRIBUTION_MARGIN_CODES * has_margins).clip(
+        codes, max_codes
+    )
     projected, probabilities = _redistribute_excess(shifted, max_codes), _get_probability_table()
     changes = np.abs(probabilities.take(projected) - probabilities.take(codes))
     max_shifts = [max(finding.vote_spread, MIN_SHIFT_LIMIT) for finding in findings]
     is_distant = np.abs(projected - codes) > max_shifts
     is_distant &= ~is_hard | (codes >= MIN_HIGH_CODE) & (projected < codes)
-    is_distant |= projected > max_raised_codes
+    margins = REDISTRIBUTED_LABEL_MARGIN_CODES * (has_margins & (shifted > max_raised_codes))
+    is_distant |= projected > max_raised_codes - margins
     is_distant &= changes > round(MAX_PROBABILITY_CHANGE * PROBABILITY_ONE)
     run_lengths = get_run_lengths(state)
     is_distant |= is_hard & (run_lengths < 0) & (projected > MAX_CHANGE_CODE)
