@@ -11,7 +11,7 @@ from scipy.special import softmax
 
 from petrel.aggregation import Aggregator, choose_network_settings
 from petrel.aggregation.distributions import MAX_CHANGE_CODE, project_state
-from petrel.aggregation.hard_votes import MAX_LOW_CODE, detect_hard_votes
+from petrel.aggregation.hard_votes import MAX_LOW_CODE, MIN_HIGH_CODE, detect_hard_votes
 from petrel.aggregation.state import estimate_state, get_cell_codes, get_teacher_codes
 from petrel.aggregation.statistics import FindingParameters
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
@@ -102,6 +102,9 @@ def test_projection_raises_no_low_class_above_0_04_and_is_idempotent():
     assert (codes <= np.maximum(own_codes, MAX_CHANGE_CODE))[is_low].all()
     is_complete = sum_rows(own_codes) >= 1
     assert (codes <= own_codes)[is_low & is_complete[:, None]].all()
+    has_high_class = (own_codes >= MIN_HIGH_CODE).any(axis=1)
+    has_one_class = has_high_class & ((own_codes > MAX_LOW_CODE).sum(axis=1) == 1)
+    assert (codes <= own_codes)[is_low & has_one_class[:, None]].all()
     for each in (state, estimate_state(get_teacher_codes(state), codes)):
         assert np.array_equal(project_state(each, SETTINGS, findings), each)
 
@@ -188,6 +191,7 @@ def test_colluders_cannot_keep_an_old_class_trusted(deviation, min_trusted_share
     wrong_counts, trusted_shares = map(np.array, zip(*results, strict=True))
 
     assert wrong_counts[:, 3:].mean() <= 1
+    assert wrong_counts[:, 3:].max() <= 4
     assert wrong_counts.mean() <= 1.25
     assert trusted_shares.min() > min_trusted_share
 
