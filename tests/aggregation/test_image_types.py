@@ -76,7 +76,7 @@ def test_colluders_keep_their_limit_if_honest_sites_of_one_type_seem_correlated(
 
 
 @pytest.mark.parametrize("are_colluders_last", [False, True])
-@pytest.mark.parametrize(("abstention_share", "offset"), [(0, 5), (0.02, 5), (0.15, 8)])
+@pytest.mark.parametrize(("abstention_share", "offset"), [(0, 5), (0.02, 5), (0.15, 8), (0.3, 8)])
 def test_honest_generalists_do_not_displace_colluders_from_their_limit(
     are_colluders_last, abstention_share, offset
 ):
@@ -98,6 +98,17 @@ def test_colluders_with_opposite_errors_keep_their_limit_beside_correlated_gener
     offsets = np.outer(np.resize([-1, 1], 15), rng.choice([-5, 5], IMAGE_COUNT))
     offsets[:, ::20] = 6
     logits[:15] += offsets
+
+    check_site_order(logits, 15, are_colluders_last=True)
+
+
+@pytest.mark.parametrize("abstention_share", [0.2, 0.3])
+def test_abstaining_colluders_keep_their_limit_beside_correlated_generalists(abstention_share):
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 30, (12, 12, 12, 12, 11, 11), 0.2)
+    logits[15:30] += rng.normal(rng.normal(0, 1.1, IMAGE_COUNT), 0.7, (15, IMAGE_COUNT))
+    logits[:15] += rng.choice([-8, 8], IMAGE_COUNT)
+    logits[:15][rng.random((15, IMAGE_COUNT)) < abstention_share] = np.nan
 
     check_site_order(logits, 15, are_colluders_last=True)
 

@@ -355,10 +355,10 @@ def _has_dominant_limited_sites(
     is_counted, is_limited = sites["prior"][:, 0] > 0, sites["group"][:, 0] != Group.NONE
     if not is_limited.any() or is_counted.sum() < inputs.trusted_vote_counts[0]:
         return False
-    limited_count, count = (
-        count_votes(sample.votes, mask)[is_covered].sum() for mask in (is_limited, is_counted)
+    limited_counts, counts = (
+        count_votes(sample.votes, mask)[is_covered] for mask in (is_limited, is_counted)
     )
-    return is_dominant(limited_count, count)
+    return is_dominant(limited_counts, counts)
 
 
 def _refit_deviation(

@@ -18,7 +18,7 @@ from petrel.aggregation.site_rows import count_votes
 from petrel.aggregation.statistics import Group
 from petrel.protocol.codes import NAN_CODE, Codes
 
-MIN_DOMINANT_SHARE = 0.3
+MIN_DOMINANT_SHARE, MIN_DOMINATED_IMAGE_SHARE = 0.3, 0.1
 HARMLESS_DEVIATION_CODES = 16
 """In its window, dominant faulty sites keep a trusted label within 1.5 logits of the other votes.
 In a narrower one, they would keep most labels provisional."""
@@ -58,7 +58,7 @@ def limit_dominant_sites(
         influences = _measure_influences(residuals)
         excess_rows = rows[influences < np.sort(influences)[-budget:][0]]
         is_limited[excess_rows] = groups[excess_rows] == Group.CONCENTRATED
-    if not is_dominant(int(has_voted[is_limited[rows]].sum()), int(vote_counts.sum())):
+    if not is_dominant(has_voted[is_limited[rows]].sum(axis=0), vote_counts):
         return groups
     return np.asarray(np.maximum(groups, Group.CORRELATED.value) * is_limited, np.uint8)
 
@@ -74,5 +74,17 @@ def _measure_influences(residuals: Integers) -> Doubles:
     return np.asarray((values @ values.T).clip(min=0).sum(axis=1))
 
 
-def is_dominant(limited_vote_count: int, vote_count: int) -> bool:
-    return bool(MIN_DOMINANT_SHARE * vote_count < limited_vote_count < vote_count / 2)
+def is_dominant(limited_counts: Integers, vote_counts: Integers) -> bool:
+    """Return whether `limited_counts` [image] are a dominant minority of `vote_counts` [image].
+
+    Colluders can lower their overall share by abstaining, so a share of the images suffices.
+    """
+    limited_count, vote_count = limited_counts.sum(), vote_counts.sum()
+    if 2 * limited_count >= vote_count:
+        return False
+    is_dominated = MIN_DOMINANT_SHARE * vote_counts < limited_counts
+    is_dominated &= 2 * limited_counts < vote_counts
+    return bool(
+        limited_count > MIN_DOMINANT_SHARE * vote_count
+        or is_dominated.mean() > MIN_DOMINATED_IMAGE_SHARE
+    )
