@@ -16,7 +16,7 @@ The earlier fix acts only if the limited sites have 30% to 50% of the votes.
 
 ## Fix
 
-`dominant_sites.py` acts only where the fault budget exceeds 30% of a covered image's mean vote count. A site with over twice the median site's scatter is a candidate, like the groups' members. If the candidates have a majority on any covered image, only the budget's number with the most votes remain, and those that the scan has limited. The result replaces the groups only if it has 30% to 50% of the votes.
+`dominant_sites.py` acts only where the fault budget exceeds 30% of a covered image's mean vote count. A site with over twice the median site's scatter is a candidate, like the groups' members. If the candidates have a majority on any covered image, only the budget's number with the most votes remain, and those that the scan has limited. The result replaces the groups only if it has 30% to 50% of the votes. Colluders could exploit that ranking, which was [replaced](generalists-displace-colluders.md).
 
 ## Results
 
@@ -40,4 +40,4 @@ An honest network whose generalists scatter over twice as far as its specialists
 
 ## Test
 
-The last three tests of `tests/aggregation/test_image_types.py`.
+The tests with `scattered` or `seem_correlated` in their names, in `tests/aggregation/test_image_types.py`.

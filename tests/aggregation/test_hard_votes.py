@@ -164,6 +164,19 @@ def test_colluders_cannot_raise_a_class_far_above_an_ensembles_vote_shares(
         assert np.isfinite(labels).mean() > 0.25
 
 
+@expect_failure("about 2% of the trusted rows have a wrong label")
+def test_colluders_get_no_wrong_labels_from_ensembles_of_four_on_six_classes():
+    generator = np.random.default_rng(6)
+    logits = generator.normal(0, 1, (600, 6))
+    scores = logits + generator.gumbel(size=(4, SITE_COUNT, *logits.shape))
+    votes = np.eye(6)[scores.argmax(axis=-1)].mean(axis=0)
+    honest_votes = votes[FAULTY_COUNT:]
+    votes[:FAULTY_COUNT] = np.eye(6)[honest_votes.mean(axis=0).argmax(axis=1)]
+
+    for labels in combine_classes(votes):
+        assert count_wrong_labels(labels, honest_votes) <= 1 + 0.01 * (labels > 0.5).sum()
+
+
 @cache
 def combine_changed_grades(deviation, secret_byte):
     """Return the wrong labels of each of 12 versions, and the trusted share of the last.
