@@ -31,7 +31,7 @@ We expected the first margin to suffice. But with nine classes, the others take 
 
 ## Cost
 
-The second margin withholds 7% of the rows that the first one trusts. Without colluders, the network of the report falls from about 500 trusted positives to about 125.
+The second margin withholds 7% of the rows that the first one trusts. Without colluders, the network of the report falls from about 500 trusted positives, with up to 3 wrong, to about 125. It had about 236 before the redistribution and its margin on the centers.
 
 ## What remains
 

@@ -74,7 +74,7 @@ def _measure_influences(residuals: Integers) -> Doubles:
     return np.asarray((values @ values.T).clip(min=0).sum(axis=1))
 
 
-def is_dominant(limited_counts: Integers, vote_counts: Integers) -> bool:
+def is_dominant(limited_counts: NDArray[np.int64], vote_counts: NDArray[np.int64]) -> bool:
     """Return whether `limited_counts` [image] are a dominant minority of `vote_counts` [image].
 
     Colluders can lower their overall share by abstaining, so a share of the images suffices.
