@@ -33,6 +33,8 @@ We expected the first margin to suffice. But with nine classes, the others take 
 
 The second margin withholds 7% of the rows that the first one trusts. Without colluders, the network of the report falls from about 500 trusted positives, with up to 3 wrong, to about 125. It had about 236 before the redistribution and its margin on the centers.
 
+In `benchmarks/label_types.py`, the worst seed now lacks up to 0.08% of the rows with 40 sites; the earlier figure was under 0.01%. We completed only the open loop with the default seeds.
+
 ## What remains
 
 One network with six classes and ensembles of four has 10 wrong labels in 421 trusted rows under attack; it has 13 in 398 if rows above the limit are withheld.
