@@ -203,7 +203,7 @@ async def test_wait_of_a_request_for_a_hung_etcd_is_reported_as_a_delay():
     """Such a request has no attempt, because its token is not checked yet."""
 
     async def measure_activity():
-        return SimpleNamespace(max_wait_seconds=None, oldest_body_at=None)
+        return SimpleNamespace(max_wait_seconds=None, oldest_body_at=None, awaited_retries=None)
 
     monitor = ScheduleMonitor(None, measure_activity, lambda: True, lambda: 4)
     report = await monitor.create_report(Empty())

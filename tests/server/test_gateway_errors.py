@@ -1,13 +1,18 @@
 """The gateway names the true cause of a refusal."""
 
-import math
+from datetime import timedelta
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from petrel.metadata.records import AwaitedRetries
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import ErrorCode, NotDurableError, StorageFullError
+from petrel.protocol.settings import MAX_DURATION_SECONDS
+from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc.methods import NodeStatus
+from petrel.rpc.node_list import create_node_list
+from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.upload import gateway
 from petrel.server.upload.messages import UploadActivity
 
@@ -36,21 +41,34 @@ async def test_peers_that_return_during_the_registration_are_not_full(
 
 
 @pytest.mark.parametrize(
-    ("has_hung_disk", "expected"),
-    [(False, UploadActivity(1, math.inf, 5)), (True, UploadActivity())],
+    ("has_hung_disk", "sites_with_receipt", "expected_seconds"),
+    [
+        (False, "", MAX_DURATION_SECONDS),
+        (False, "a", MAX_DURATION_SECONDS),
+        (False, "ab", 70),
+        (True, "", 0),
+    ],
 )
-async def test_awaited_retry_holds_the_close_unless_the_gateway_counts_as_dead(
-    monkeypatch, has_hung_disk, expected
+async def test_awaited_retry_holds_the_close_until_its_receipt_or_the_death_of_the_gateway(
+    monkeypatch, has_hung_disk, sites_with_receipt, expected_seconds
 ):
-    """A delay counts from the deadline, so only an infinite one lasts until the retry's timeout."""
+    """The gateway's mirror is stale, so only the coordinator's has `sites_with_receipt`."""
     monkeypatch.setattr(gateway.migrations, "is_current", lambda _: True)
     status = NodeStatus(0, True, True, 1, has_hung_disk=has_hung_disk)
-    instance = gateway.Gateway(
-        Mock(node_index=0, statuses={0: status}), *(Mock() for _ in range(7))
-    )
+    peers = Mock(node_index=0, statuses={0: status}, refusing_nodes=set())
+    peers.registry.node_list = create_node_list(plan_addresses(["localhost"], 20000))
+    instance = gateway.Gateway(peers, *(Mock() for _ in range(7)))
     instance._poll_writers = AsyncMock(return_value=UploadActivity(1, 70, 5))
     instance._record_orphans = instance._lost_attempts = Mock()
-    assert await instance.measure_activity() == expected
+    instance._lost_attempts.find_awaited_retries.return_value = AwaitedRetries(3, ["a", "b"])
+    monitor = ScheduleMonitor(peers, instance.measure_activity, lambda: True)
+    monitor._is_upload_finished = lambda name, number: number == 3 and name in sites_with_receipt
+    peers.call = lambda _index, _method, request: monitor.create_report(request)
+
+    observation = await monitor.observe_cluster()
+
+    assert observation.upload_delay == timedelta(seconds=expected_seconds)
+    assert (observation.oldest_body_at is None) == has_hung_disk
 
 
 @pytest.mark.parametrize(("writable_count", "is_awaited"), [(3, True), (2, False)])

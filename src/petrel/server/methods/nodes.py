@@ -4,6 +4,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
+from petrel.metadata.records import AwaitedRetries
 from petrel.protocol.operator.status import NodeReport
 from petrel.rpc.methods import Empty, Method
 
@@ -20,6 +21,8 @@ class ScheduleReport(Struct, frozen=True):
     fault_age_seconds: float | None = None
     """Since the node last held requests for so long that their sites may have left it."""
     has_uploads: bool = False
+    awaited_retries: AwaitedRetries | None = None
+    """The receiver checks these for receipts, because the sender's mirror can be stale."""
 
 
 class DownloadBacklog(Struct, frozen=True):

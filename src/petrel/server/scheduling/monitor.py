@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from petrel.etcd.store import READ_TIMEOUT_SECONDS
 from petrel.metadata.records import Round
@@ -61,10 +61,12 @@ class ScheduleMonitor:
         report_outage: Callable[[float], None] = lambda _: None,
         list_rounds: Callable[[], Sequence[Round]] = lambda: (),
         ping_workers: Callable[[], Awaitable[WorkerHealth]] | None = None,
+        is_upload_finished: Callable[[str, int], bool] = lambda _site, _round: False,
     ) -> None:
         """`report_outage` takes the monotonic start of this node's outage, once that has ended."""
         self._list_rounds = list_rounds
         self._ping_workers = ping_workers
+        self._is_upload_finished = is_upload_finished
         self._report_outage = report_outage
         self._peers = peers
         self._measure_activity = measure_activity
@@ -148,11 +150,22 @@ class ScheduleMonitor:
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
         node_lost_time = max(self._node_lost_at + self._clock_offset, 0)
+        delay = observation.upload_delay
+        if self._has_awaited_retries():
+            # A delay counts from the deadline, so only this one lasts until the retry's timeout.
+            delay = max(delay, timedelta(seconds=UNKNOWN_SECONDS))
         return replace(
             observation,
-            upload_delay=observation.upload_delay
-            + FAILOVER_TIME * self._count_failovers(observation.now, now),
+            upload_delay=delay + FAILOVER_TIME * self._count_failovers(observation.now, now),
             node_lost_at=datetime.fromtimestamp(node_lost_time, UTC),
+        )
+
+    def _has_awaited_retries(self) -> bool:
+        return any(
+            not self._is_upload_finished(site_name, retries.round_number)
+            for entry in self._reports.values()
+            if (retries := entry.report.awaited_retries)
+            for site_name in retries.site_names
         )
 
     def _count_failovers(self, agreed_time: datetime, now: float) -> int:
@@ -256,7 +269,8 @@ class ScheduleMonitor:
             ),
             None if activity.oldest_body_at is None else now - activity.oldest_body_at,
             None if failed_at == -math.inf else now - failed_at,
-            activity.max_wait_seconds is not None,
+            activity.max_wait_seconds is not None or activity.awaited_retries is not None,
+            activity.awaited_retries,
         )
 
     async def _check_workers(self) -> WorkerHealth:

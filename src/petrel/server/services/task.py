@@ -35,6 +35,7 @@ class TaskServices:
             uploads.gateway.record_outage,
             lambda: list_rounds(store.snapshot),
             core.check_workers,
+            uploads.gateway.is_upload_finished,
         )
         worker = ScreeningWorker(store, catalog.planner, core.tiles, core.keyring)
         screener = Screener(peers, catalog.planner, publishing.parents, worker)

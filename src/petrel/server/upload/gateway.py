@@ -4,7 +4,6 @@ The bytes of an attempt never pass through here. One byte worker writes them (`w
 """
 
 import asyncio
-import math
 import secrets
 import time
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -174,9 +173,8 @@ class Gateway:
             # A hung disk can block a session and the mirror for good. As for a dead node, the
             # close waits for the sites that etcd's records name.
             return UploadActivity()
-        if self._lost_attempts.find_awaited_retries(snapshot, time.monotonic()):
-            return activity._replace(max_wait_seconds=math.inf)
-        return activity
+        retries = self._lost_attempts.find_awaited_retries(snapshot, time.monotonic())
+        return activity._replace(awaited_retries=retries)
 
     def record_outage(self, started_at: float) -> None:
         """Count the attempts that this node's outage has interrupted as lost."""

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from petrel.metadata.cluster.epochs import Acknowledgements
+from petrel.metadata.records import AwaitedRetries
 from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.proxy_set import CellMapping
@@ -68,6 +69,8 @@ class UploadActivity(NamedTuple):
     """The longest delay that the cluster has caused: infinite if unknown, None without uploads."""
     oldest_body_at: float | None = None
     """The monotonic time of the earliest arrival of a complete body that is not saved yet."""
+    awaited_retries: AwaitedRetries | None = None
+    """The sites whose attempts the node has lost. A worker reports none."""
 
 
 class AttemptDecisions(Protocol):
