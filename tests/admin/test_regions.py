@@ -1,7 +1,10 @@
 """The regions of the nodes in the commands, the status, the metrics and the endpoint list."""
 
 import pytest
+from msgspec.structs import replace
 
+from petrel import Client
+from petrel.client.errors import ProblemError, TeacherTimeoutError
 from petrel.placement.regions import describe_regions
 from petrel.protocol.operator.nodes import EndpointList, RegionReport
 from petrel.provisioning import node_changes
@@ -57,3 +60,23 @@ def test_regions_are_reported_and_can_be_changed(tmp_path, monkeypatch):
     node_changes.reset_node_list(cluster.directory, addresses)
     nodes = NodeDirectory(cluster.get_node_directory(0)).config.nodes
     assert [node.region for node in nodes] == list("aacd")
+
+
+def test_waiting_client_learns_the_regions_of_the_first_nodes_and_adds_no_endpoint(tmp_path):
+    with LocalCluster(tmp_path / "cluster", regions="aab") as cluster:
+        urls = cluster.admin_credentials.endpoints
+        credentials = replace(cluster.admin_credentials, endpoints=urls[:2])
+        with Client(credentials, state_directory=tmp_path / "state") as client:
+            # An answer without the header must not cancel the announcement of an earlier one.
+            endpoint = client.transport.endpoints[0]
+            with pytest.raises(ProblemError, match="no_teacher"):
+                client.transport.send_once(endpoint, "GET", "/v1/teachers/latest")
+            endpoint.probe_liveness(30)
+            assert endpoint.has_announced_regions
+            endpoint.has_announced_regions = False
+
+            with pytest.raises(TeacherTimeoutError):
+                client.wait_for_teacher(1, timeout=0)
+            store = client.transport.endpoint_store
+            assert store.list_region_endpoints(urls[0]) == urls[:2]
+            assert store.list_endpoints() == urls[:2]

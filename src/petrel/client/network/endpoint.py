@@ -24,7 +24,7 @@ from petrel.client.network.proxies import build_proxy_headers, create_proxy_cont
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
 from petrel.protocol.messages import SLOW_NODE_HEADER
-from petrel.protocol.operator.nodes import ENDPOINTS_HEADER
+from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, REGION_COUNT_HEADER
 from petrel.protocol.tasks import DEFAULT_TASK, get_task_route
 
 T = TypeVar("T")
@@ -108,6 +108,8 @@ class Endpoint:
         """See `Distances.rank_hosts`."""
         self.list_version = 0
         """The version of the endpoint list that the node last announced."""
+        self.has_announced_regions = False
+        """Whether the node has announced regions since the last attempt to fetch them from it."""
         self.known_list_version = 0
         """The newest version that the client knows. A node with an older one refuses requests."""
         self._token = token
@@ -161,6 +163,8 @@ class Endpoint:
             with response:
                 if (version := response.headers.get(ENDPOINTS_HEADER, "")).isdecimal():
                     self.list_version = int(version)
+                if REGION_COUNT_HEADER in response.headers:
+                    self.has_announced_regions = True
                 is_slow = SLOW_NODE_HEADER in response.headers
                 self.slow_until = time.monotonic() + SLOW_NODE_SECONDS if is_slow else 0.0
                 if response.status >= 300:

@@ -37,6 +37,8 @@ class EndpointStore:
         self._review_path = self._path.with_suffix(f".{hash_token(credentials.token)[:16]}.review")
         self.distances_path = self._path.with_suffix(".distances")
         self.endpoint_list = self._read_list()
+        self.regions = (self.endpoint_list and self.endpoint_list.regions) or None
+        """The endpoints by region, or None if unknown. They only select the nodes to poll."""
 
     @property
     def version(self) -> int:
@@ -72,14 +74,13 @@ class EndpointStore:
 
     def list_region_endpoints(self, url: str) -> list[str]:
         """Return the endpoints in the region of `url`, or none if that is unknown."""
-        regions = (self.endpoint_list and self.endpoint_list.regions) or {}
-        return next((urls for urls in regions.values() if url in urls), [])
+        return next((urls for urls in (self.regions or {}).values() if url in urls), [])
 
     def record_list(self, endpoint_list: EndpointList) -> None:
         """Keep the list if it is newer. A failure to store it does not fail the request."""
         if endpoint_list.version <= self.version or not self._is_own_cluster(endpoint_list):
             return
-        self.endpoint_list = endpoint_list
+        self.endpoint_list, self.regions = endpoint_list, endpoint_list.regions or None
         try:
             with self._state.lock_directory(self._path.parent):
                 stored = self._read_list()

@@ -409,7 +409,16 @@ class Transport:
                 self.endpoint_store.record_list(endpoint_list)
                 self._update_endpoints()
             self._is_following, endpoint.list_version = False, 0
+        if endpoint.has_announced_regions and self.endpoint_store.regions is None:
+            self._fetch_regions(endpoint)
         return endpoint_list
+
+    def _fetch_regions(self, endpoint: Endpoint) -> None:
+        """Do not record the list, which would add the nodes' own URLs to those of relays."""
+        endpoint.has_announced_regions = False
+        with suppress(PetrelError):
+            response = self.send_once(endpoint, "GET", "/v1/endpoints")
+            self.endpoint_store.regions = response.decode(EndpointList).regions or {}
 
     def _present_evidence(self, endpoint: Endpoint) -> None:
         """A stale node that lacks either document stops serving others, and alerts its operator."""

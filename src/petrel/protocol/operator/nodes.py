@@ -9,6 +9,8 @@ from petrel.protocol.operator.fields import Request
 from petrel.protocol.signing_keys import SigningKey
 
 ENDPOINTS_HEADER = "Petrel-Endpoints-Version"
+REGION_COUNT_HEADER = "Petrel-Region-Count"
+"""In the answers to a poll for the latest teacher, if the endpoint list has several regions."""
 MAX_NODE_COUNT = 99
 REGION_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 

@@ -23,7 +23,7 @@ from petrel.protocol.errors import (
     UnavailableError,
     VerificationError,
 )
-from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, EndpointList
+from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, REGION_COUNT_HEADER, EndpointList
 from petrel.protocol.recovery.forks import Fork
 from petrel.protocol.signatures import decode_signed
 from petrel.protocol.signing_keys import SigningKey
@@ -158,6 +158,12 @@ class EndpointHandlers:
         """Add the list's version to every response, once the nodes have changed."""
         if self._registry.node_list.version > 1 or get_last_lost_round(self._store.snapshot):
             response.headers[ENDPOINTS_HEADER] = str(self._get_list().version)
+
+    async def announce_regions(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Tell a polling client that the list has regions, to which it can spread its polls."""
+        is_poll = request.path.endswith("/teachers/latest")
+        if is_poll and (region_count := len(self._get_list().regions or ())) > 1:
+            response.headers[REGION_COUNT_HEADER] = str(region_count)
 
     @web.middleware
     async def refuse_if_stale(self, request: web.Request, handler: Handler) -> web.StreamResponse:

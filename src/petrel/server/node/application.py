@@ -62,6 +62,7 @@ def create_application(services: Services) -> web.Application:
     endpoints = create_endpoint_handlers(services)
     application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)
+    application.on_response_prepare.append(endpoints.announce_regions)
     application.on_response_prepare.append(partial(announce_slowness, services.core.peers))
     actions = OperatorActions(services.core.store, services.schedule_monitor.get_time)
     application.cleanup_ctx.append(actions.count_history.follow_mirror)
