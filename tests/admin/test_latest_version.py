@@ -8,6 +8,7 @@ import pytest
 from petrel import Client
 from petrel.client.errors import HistoryForkError, ProblemError, TeacherTimeoutError
 from petrel.client.network.transport import Transport
+from petrel.client.operator import OperatorClient
 from petrel.client.teachers.history import HistoryChecker
 from petrel.client.teachers.reader import fetch_latest_manifest
 from petrel.protocol.tasks import get_task_route
@@ -16,6 +17,7 @@ from tests.admin.operator_support import create_predictions
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
 from tests.admin.task_network import TaskNetwork
+from tests.expected_failures import expect_failure
 from tests.server.raw_http import RawConnection
 
 pytestmark = pytest.mark.slow
@@ -147,3 +149,49 @@ def test_only_a_closed_task_that_lost_a_version_has_no_latest_version(network, r
         run_operator_command(network, *command, "--task", task)
 
     assert [read_latest_version(network, task=task) for task in tasks] == [None, 1]
+
+
+@pytest.mark.parametrize(
+    ("recovery", "is_closed_in_copy"), [("restore", False), ("restore", True), ("rollback", True)]
+)
+def test_closed_task_that_lost_a_retraction_has_no_latest_version_until_it_is_repeated(
+    network, recovery, is_closed_in_copy
+):
+    closure = ("task", "close", "chest")
+    retraction = ("teacher", "retract", "1", "--reason=poisoned", "--task=chest")
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+    if is_closed_in_copy:
+        run_operator_command(network, *closure)
+    create_backup(network) if recovery == "restore" else copy_disks(network.cluster)
+    run_operator_command(network, *closure)
+    run_operator_command(network, *retraction)
+
+    if recovery == "restore":
+        restore_backup(network)
+    else:
+        roll_back_disks(network.cluster)
+        run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+        run_operator_command(network, "teacher", "acknowledge-fork", "--task=chest")
+    confirmation = ("round", "resume", "--confirm-repeated", "--override=lost-retraction")
+    run_operator_command(network, *confirmation, "--task=chest")
+
+    assert read_latest_version(network, task="chest") is None
+    run_operator_command(network, *retraction)
+    assert read_latest_version(network, task="chest") > 2
+
+
+@expect_failure("a retraction without the cluster key is not recorded in the cluster directory")
+def test_closed_task_that_lost_a_retraction_without_the_key_has_no_latest_version(network):
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        chest.publish_round()
+    run_operator_command(network, "task", "close", "chest")
+    create_backup(network)
+    with OperatorClient(network.operator.credentials, task="chest") as operator:
+        operator.retract_teachers(2, "poisoned")
+    restore_backup(network)
+
+    run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
+
+    assert read_latest_version(network, task="chest") is None

@@ -132,7 +132,8 @@ def acknowledge_fork(
     tasks = client.list_tasks()
     lost_tasks = read_lost_tasks(cluster_path, [task.name for task in tasks])
     for task in tasks:
-        if task.closed_at is None and read_task_closure(cluster_path, task.name) is not None:
+        version = read_task_closure(cluster_path, task.name)
+        if version is not None and (task.closed_at is None or version > task.last_version):
             client.close_task(task.name)
     lost = client.acknowledge_fork(msgspec.structs.replace(request, lost_tasks=lost_tasks))
     _record_acknowledgement(cluster_path, client, report.marks)

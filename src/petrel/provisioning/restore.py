@@ -170,11 +170,10 @@ def prepare_restore(
     lost_tasks = read_lost_tasks(cluster_path, list_task_names(snapshot))
     charge_lost_tasks(changes, lost_tasks, metadata.created_at, now, lost_round_count)
     for name, task in snapshot.get_all(records.TASKS).items():
-        if (
-            task.closed_at is None
-            and (version := read_task_closure(cluster_path, name)) is not None
-        ):
-            closed = msgspec.structs.replace(task, closed_at=now, last_version=version)
+        if (version := read_task_closure(cluster_path, name)) is not None:
+            closed = msgspec.structs.replace(
+                task, closed_at=task.closed_at or now, last_version=max(task.last_version, version)
+            )
             changes.put(records.TASKS, name, closed)
     tasks = {
         view.snapshot.task: _prepare_task(

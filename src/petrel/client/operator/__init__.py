@@ -5,12 +5,11 @@ from petrel.client.operator.proxy_sets import ProxySetCalls
 from petrel.client.operator.recovery import RecoveryCalls
 from petrel.client.operator.rounds import RoundCalls
 from petrel.client.operator.sites import SiteCalls
-from petrel.client.operator.tasks import TaskCalls
 from petrel.client.operator.teachers import TeacherCalls
 
 
 class OperatorClient(
-    AccessCalls, ProxySetCalls, RecoveryCalls, RoundCalls, SiteCalls, TaskCalls, TeacherCalls
+    AccessCalls, ProxySetCalls, RecoveryCalls, RoundCalls, SiteCalls, TeacherCalls
 ):
     """Every call is idempotent, fails over between nodes, and takes effect at most once.
 

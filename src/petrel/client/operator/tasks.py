@@ -7,7 +7,7 @@ from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.names import normalize_name
 from petrel.protocol.operator.tasks import NewTask, TaskDetails, TaskSelection
 from petrel.protocol.recovery.task_records import read_task_closure, record_task_closure
-from petrel.protocol.tasks import check_task_name
+from petrel.protocol.tasks import DEFAULT_TASK, check_task_name
 
 
 class TaskCalls(OperatorSession):
@@ -26,6 +26,16 @@ class TaskCalls(OperatorSession):
         last_version = max(task.last_version, last_version or 0)
         record_task_closure(self.get_cluster_directory(), name, last_version)
         return task
+
+    def _raise_last_version(self, version: int) -> None:
+        """If the task is closed, record `version` as its last one, which a recovery must know."""
+        if self._cluster_key is None or self.task == DEFAULT_TASK:
+            return
+        if any(task.name == self.task and task.closed_at for task in self.list_tasks()):
+            cluster_path = self.get_cluster_directory()
+            recorded_version = read_task_closure(cluster_path, self.task) or 0
+            record_task_closure(cluster_path, self.task, max(recorded_version, version))
+            self.close_task(self.task)
 
     def list_lost_tasks(self) -> dict[str, float]:
         """Return the estimated rho of each task that a restore or a rollback has lost."""

@@ -1,6 +1,7 @@
 """The operator's calls on teacher versions."""
 
 from petrel.client.operator.cluster import ClusterCalls
+from petrel.client.operator.tasks import TaskCalls
 from petrel.protocol.accounting import PrivacyReport
 from petrel.protocol.messages import Manifest
 from petrel.protocol.operator.history import VersionHistory, VersionSummary
@@ -16,7 +17,7 @@ from petrel.protocol.recovery.privacy_events import (
 )
 
 
-class TeacherCalls(ClusterCalls):
+class TeacherCalls(ClusterCalls, TaskCalls):
     def retract_teachers(self, first_version: int, reason: str) -> Manifest:
         """Retract `first_version` and all later versions; return the latest manifest."""
         request = RetractionRequest(first_version, reason)
@@ -24,7 +25,9 @@ class TeacherCalls(ClusterCalls):
         def describe_event() -> PrivacyEvent:
             return PrivacyEvent(self.get_settings().next_round, retracted_version=first_version)
 
-        return self._send_signed("/v1/admin/teachers/retract", request, Manifest, describe_event)
+        latest = self._send_signed("/v1/admin/teachers/retract", request, Manifest, describe_event)
+        self._raise_last_version(latest.version)
+        return latest
 
     def get_privacy_report(self) -> PrivacyReport | None:
         """Return the loss so far, lost histories included; None before the first version."""

@@ -84,6 +84,11 @@ def close_task(
             records.TASKS, name, replace(task, closed_at=now, last_version=last_version)
         )
         record_action(transaction, now, actor, "task.close", task=name)
+    elif request.last_version is not None and request.last_version > task.last_version:
+        # A retraction has published a version since the closure.
+        snapshot = transaction.select_task(name).snapshot
+        last_version = _bound_last_version(snapshot, request.last_version)
+        transaction.put(records.TASKS, name, replace(task, last_version=last_version))
 
 
 def _bound_last_version(snapshot: Snapshot, recorded_version: int | None) -> int:
