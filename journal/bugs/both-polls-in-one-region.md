@@ -13,7 +13,7 @@ nodes have changed: with 23 sites and each of three regions paused in turn, five
 The unit test had stored the list itself. Now the answer to a poll has `Petrel-Region-Count` if the nodes have several regions.
 A client that lacks the regions then fetches the list, and keeps only those, in memory. That costs one request per client
 object, and none in a cluster without regions. A first attempt read the header only from a node's last answer, which
-another request could replace before the fetch: 6 of 138 waits were still late.
+another request could replace before the fetch: 6 of 138 waits were still late. In one run since, all 69 ended within 0.5 s.
 
 **Rejected, without a measurement.** TCP keepalives would find any two dead machines, but cost packets for every waiting
 site, and see neither a paused node nor one behind a proxy. Shorter polls cost a quorum read each.
@@ -21,7 +21,7 @@ Announcing the list's version from the start would add the nodes' own URLs to ev
 A header with the region's URLs could exceed a proxy's limit.
 
 **Limits.** A running client learns of a renamed region only when the nodes change, and so does one with a stored list that has regions.
-A site that uses relays with other URLs still has only the round trips.
+A site that uses relays with other URLs still has only the round trips. By reading, a poll that replaces a failed one can share the region of the remaining poll.
 
 **Tests.** `test_second_long_poll_leaves_a_named_region_that_is_as_near_as_the_others` and
 `test_waiting_client_learns_the_regions_of_the_first_nodes_and_adds_no_endpoint`.

@@ -8,6 +8,7 @@ before the deadline, but the round closed 45 s after it. A failing disk gave 44 
 **Cause.** The node reported an unknown delay while its own mirror had no receipt for the site. That mirror had stopped with its etcd.
 
 **Fix.** The report names the round and the sites instead. The coordinator waits only for those without a receipt in its own mirror.
+The reporter's case then closed 10.3 s after the deadline, which is one failover (one run).
 
 **Rejected, without a measurement.** Ignoring the report of a node without etcd. That node cannot store its awaited retries,
 so a site whose attempt was never registered would lose its wait.

@@ -190,6 +190,10 @@ def test_closed_task_that_lost_a_retraction_without_the_key_has_no_latest_versio
     create_backup(network)
     with OperatorClient(network.operator.credentials, task="chest") as operator:
         operator.retract_teachers(2, "poisoned")
+    # The node's reference manifest of the task would report the retraction, if it survived.
+    network.cluster.kill_node(0)
+    for path in network.cluster.get_node_directory(0).rglob("*reference-manifest*"):
+        path.unlink()
     restore_backup(network)
 
     run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
