@@ -11,3 +11,6 @@ A model that tested the operator's tools suspected it on f2f8e52e, from the code
 **Cost.** One confirmation.
 
 **Test.** `test_kept_round_waits_if_the_lost_history_retracted_its_version` in `tests/admin/test_lost_changes.py`.
+
+**Open.** A second model presented the retraction only after the acknowledgement, and the kept round was published without a pause. Only the
+acknowledgement makes this check. The late path needs it too, with a record so that it pauses once. It has an expected-to-fail test.

@@ -1,5 +1,7 @@
 """What `teacher acknowledge-fork` prints and stores, and the steps that precede it."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -259,4 +261,24 @@ def test_acknowledged_evidence_of_a_retired_key_stops_the_other_tasks(network):
         assert "chest still waits" in run_operator_command(network, *ACKNOWLEDGE, "--declare")
 
         run_operator_command(network, *ACKNOWLEDGE, "--task", "chest")
+        assert not any(task.needs_recovery for task in network.operator.list_tasks())
+
+
+def test_stopped_task_keeps_its_own_evidence_of_a_retired_key(network):
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        rotate_keys(network)
+        for task in (network, chest):
+            task.operator.abandon_round(2)
+            lost = replace(task.operator.list_teachers(1)[0], version=9)
+            lost = sign_document(lost, list_key_pairs(network)[0].private_key)
+            with pytest.raises(ProblemError, match="no current key"):
+                task.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+        run_operator_command(network, *ACKNOWLEDGE)
+
+        assert chest.operator.get_status().fork.seen_version == 9
+        run_operator_command(network, *ACKNOWLEDGE, "--task", "chest")
+        answer = chest.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+        assert json.loads(answer.body)["is_lost"]
         assert not any(task.needs_recovery for task in network.operator.list_tasks())

@@ -16,6 +16,7 @@ from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 CONFIRM = ("round", "resume", "--confirm-repeated")
@@ -270,6 +271,19 @@ def test_kept_round_waits_if_the_lost_history_retracted_its_version(network):
 
     assert f"petrel round abandon {round_number}" in output
     assert network.operator.get_status().pause.needs_confirmation
+
+
+@expect_failure("only the acknowledgement compares the retractions with the kept rounds")
+def test_kept_round_waits_if_the_retraction_is_presented_after_the_acknowledgement(network):
+    round_number = network.upload_round()[0].round
+    copy_disks(network.cluster)
+    lost = network.operator.retract_teachers(network.close_round(round_number), "test")
+    roll_back_disks(network.cluster)
+    run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+
+    present_manifest(network, lost)
+
+    assert network.operator.get_status().pause
 
 
 def test_declined_retraction_blocks_no_later_confirmation(network):

@@ -124,6 +124,7 @@ def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
         ("1e+05", "100000.png"),
         ("Scans\\Ward\\B.PNG", "scans/ward/b.png"),
         ("12/7", "0012/007.png"),
+        ("7.png", "0007.png"),
         ("\N{LATIN SMALL LETTER E WITH ACUTE}.png", "e\N{COMBINING ACUTE ACCENT}.png"),
     ],
 )
@@ -142,6 +143,21 @@ def test_ambiguous_path_is_refused(read_labels, tmp_path, cell, message):
         (tmp_path / name).touch()
     with pytest.raises(TableError, match=message):
         read_labels(f"path,Edema\na.png,1\n{cell},0\n")
+
+
+def test_number_that_fits_a_padded_and_an_unpadded_file_is_refused(read_labels, tmp_path):
+    for name in ("7.png", "0007.png"):
+        (tmp_path / name).touch()
+    with pytest.raises(TableError, match=r"both .*7\.png.* and .*0007\.png"):
+        read_labels("path,Edema\na.png,1\n7,0\n")
+
+
+def test_absent_image_takes_no_file_of_another_numbering(read_labels, tmp_path):
+    for name in ("7", "0100"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "view.png").touch()
+    paths = read_labels("path,Edema\n7/view.png,1\n100/view.png,0\n").paths
+    assert paths == [str(tmp_path / name / "view.png") for name in ("7", "100")]
 
 
 def test_absent_image_does_not_take_the_file_of_another_row(read_labels, tmp_path):

@@ -38,15 +38,18 @@ class NoiseSite:
         self.checkpoint = directory / "checkpoint"
         self.checkpoint.mkdir()
 
-    def distill_teacher(self, round_count):
-        """Start a learner from the last checkpoint, and return its deployed weights."""
-        learner = HeadLearner(
+    def create_learner(self):
+        return HeadLearner(
             find_model(str(write_backbone(self.directory / "backbone.onnx", kernel_size=1))),
             self.directory / "cache",
             ProxyImages(self.directory / "proxy"),
             lambda findings, **_: read_label_table(None, findings, ColumnOptions()),
             lambda: self.proxy_set,
         )
+
+    def distill_teacher(self, round_count):
+        """Start a learner from the last checkpoint, and return its deployed weights."""
+        learner = self.create_learner()
         if (self.checkpoint / HEADS_FILE_NAME).exists():
             learner.load(self.checkpoint)
         for _ in range(round_count):
@@ -78,6 +81,14 @@ def test_few_readable_images_still_follow_a_changed_teacher(tmp_path):
     site.delete_images(600)
     site.codes = encode_by_finding(np.full((IMAGE_COUNT, 1), 0.5)).T
     assert np.linalg.norm(site.distill_teacher(round_count=5)) < 0.2 * np.linalg.norm(earlier)
+
+
+def test_one_unreadable_image_of_a_small_set_adds_no_components(tmp_path):
+    site = NoiseSite(tmp_path)
+    site.proxy_set = create_proxy_set(site.image_ids[:1000], ["Edema"])
+    (tmp_path / "proxy" / site.image_ids[0]).unlink()
+    features = site.create_learner()._update_data(site.proxy_set).proxy.features
+    assert features.shape == (999, recipe.COMPONENT_COUNT + 1)
 
 
 def test_projection_samples_the_readable_images(tmp_path, monkeypatch):

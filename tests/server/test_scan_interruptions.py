@@ -74,7 +74,8 @@ if "node" in sys.orig_argv:
         store = FragmentStore(data_path / "fragments")
         count = sum(len(store.load_index(key).list_attempts()) for key in store.list_rounds())
         total = int(limit_path.read_text())
-        return measure_disk(path)._replace(total=total, free=total - count)
+        # Each upload counts as 1 MiB, beside which the teachers' reserve is negligible.
+        return measure_disk(path)._replace(total=total << 20, free=total - count << 20)
 
     shutil.disk_usage = measure_small_disk
 """

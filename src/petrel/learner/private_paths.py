@@ -12,7 +12,7 @@ from petrel.client.images.files import IMAGE_SUFFIXES
 from petrel.protocol.names import fold_name
 from petrel.tables.options import TableError
 
-PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?$")
+PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?(\.[a-z]+)?$")
 ROUNDED_NUMBER = re.compile(r"(?i)[1-9]([.,]\d+)?e\+\d+")
 
 
@@ -20,10 +20,12 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
     """Return each path's file, or the path itself if no file fits. Raises TableError.
 
     A name may differ in letter case, Unicode composition or leading zeros, or lack its extension.
-    A file that one row names exactly is not another row's respelling.
+    A file that one row names exactly is not another row's respelling. No number has lost zeros
+    if another row names a shorter number of that directory exactly.
     """
     paths = [path if _is_file(path) else _add_image_suffix(path) for path in listed_paths]
     exact_paths, list_directory = set(filter(None, paths)), cache(_index_directory)
+    get_min_widths = cache(lambda: _measure_min_widths(exact_paths))
 
     @cache
     def find_entries(path: str) -> list[str]:
@@ -35,10 +37,14 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
             entry
             for each in parents
             for entry in list_directory(each).get(_fold_entry_name(name), [])
+            if (width := _count_digits(entry)) <= _count_digits(name)
+            or width <= get_min_widths().get(each, width)
         ]
 
-    def find_respelled_file(path: str) -> str:
+    def find_respelled_file(path: str, extended_path: str | None) -> str:
         files = [each for each in find_entries(path) if each not in exact_paths and _is_file(each)]
+        if extended_path:
+            files = [extended_path, *(e for e in files if not Path(e).samefile(extended_path))]
         if len(files) > 1:
             raise TableError(
                 f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly"
@@ -50,9 +56,27 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
         return files[0] if files else path
 
     return [
-        path or find_respelled_file(listed_path)
+        listed_path if path == listed_path else find_respelled_file(listed_path, path)
         for path, listed_path in zip(paths, listed_paths, strict=True)
     ]
+
+
+def _count_digits(path: str) -> int:
+    """Return 0 unless the name is a number, apart from its extension."""
+    stem = os.path.basename(path).partition(".")[0]  # noqa: PTH119
+    return len(stem) if stem.isdecimal() else 0
+
+
+def _measure_min_widths(paths: set[str]) -> dict[str, int]:
+    """Return, by directory, the digits of the shortest number in `paths` and their parents."""
+    widths: dict[str, int] = {}
+    for path in paths:
+        parent, name = os.path.split(path)
+        while name:
+            if width := _count_digits(name):
+                widths[parent] = min(width, widths.get(parent, width))
+            parent, name = os.path.split(parent)
+    return widths
 
 
 def _is_file(path: str) -> bool:
@@ -60,7 +84,7 @@ def _is_file(path: str) -> bool:
 
 
 def _fold_entry_name(name: str) -> str:
-    return PADDED_NUMBER.sub(r"\1", fold_name(name))
+    return PADDED_NUMBER.sub(r"\1\3", fold_name(name))
 
 
 def _index_directory(directory: str) -> dict[str, list[str]]:

@@ -14,7 +14,6 @@ from petrel.learner.class_heads import compute_distributions
 from petrel.learner.outputs import check_files, load_all_outputs
 from petrel.learner.recipe import (
     COMPONENT_COUNT,
-    FULL_FIT_LABEL_COUNT,
     Matrix,
     fit_projection,
     iterate_blocks,
@@ -38,7 +37,8 @@ class ProxyFeatures:
         rows = sample_rows(len(readable_ids))
         sample = self._load_values([readable_ids[row] for row in rows], np.asarray)
         # The principal components of a few remaining images would omit most of a learnt head.
-        is_depleted = len(readable_ids) < min(FULL_FIT_LABEL_COUNT, len(image_ids))
+        # With more images than components, a fit in every dimension would interpolate them.
+        is_depleted = len(readable_ids) < min(COMPONENT_COUNT, len(image_ids))
         component_count = sample.shape[1] if is_depleted else COMPONENT_COUNT
         self.projection = fit_projection(sample, component_count)
         self.features = self._load_values(readable_ids, self.projection.project_embeddings)

@@ -29,9 +29,12 @@ def record_evidence(transaction: Transaction, fork: Fork) -> None:
 
 
 def stop_other_tasks(transaction: Transaction, fork: Fork) -> None:
+    """A task's unconfirmed evidence becomes its proof, which a bare `fork` would hide."""
     for view in list_task_transactions(transaction):
         if view.snapshot.task != transaction.snapshot.task and not _has_recovered(view, fork):
-            _merge_evidence(view, fork)
+            own = view.get(records.UNCONFIRMED_FORK) or fork
+            changes = {"detected_at": fork.detected_at, "lost_key": fork.lost_key}
+            _merge_evidence(view, replace(own, is_confirmed=True, **changes))
 
 
 def _has_recovered(transaction: Transaction, fork: Fork) -> bool:
