@@ -28,7 +28,7 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
     get_min_widths = cache(lambda: _measure_min_widths(exact_paths))
 
     @cache
-    def find_entries(path: str) -> list[str]:
+    def find_entries(path: str, allows_any_width: bool = False) -> list[str]:
         parent, name = os.path.split(path)
         if not name:
             return [path]
@@ -38,11 +38,13 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
             for each in parents
             for entry in list_directory(each).get(_fold_entry_name(name), [])
             if (width := _count_digits(entry)) <= _count_digits(name)
+            or allows_any_width
             or width <= get_min_widths().get(each, width)
         ]
 
     def find_respelled_file(path: str, extended_path: str | None) -> str:
-        files = [each for each in find_entries(path) if each not in exact_paths and _is_file(each)]
+        entries = find_entries(path, allows_any_width=extended_path is not None)
+        files = [each for each in entries if each not in exact_paths and _is_file(each)]
         if extended_path:
             files = [extended_path, *(e for e in files if not Path(e).samefile(extended_path))]
         if len(files) > 1:
