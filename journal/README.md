@@ -177,6 +177,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Chance failures in the fault tests](chance-failures-in-fault-tests.md)
 - [Chance failures outside the fault tests](chance-failures-in-tests.md)
 - [Injected delays, as a search for intermittent tests](delay-injection.md)
+- [Independent checks of 0.6.0](independent-check-0.6.md)
 - [An independent check of the forks and restores of 0.5.0](independent-check-0.5-recovery.md)
 - [An independent check of version 6 of the rule](independent-check-0.5-rule.md)
 - [An independent check of the SDK of 0.5.0](independent-check-0.5-sdk.md)

@@ -53,3 +53,18 @@ partly the machines'.** A command closed each round 3 to 4 s after its last rece
 6. **False verdicts** fell to 10 in rounds 1 to 4, from 47. Nine were late statuses.
 
 I stopped the load generator in round 6 before 7 of its 49 machines had reported, so that round has no summary.
+
+## 20,000 sites
+
+A new cluster on the same machines had 20,000 sites, 200,000 images and 45 findings, without a slowed server. Each round closed at its last
+receipt, had all 20,000, and equals the reference in 112,365 cells. No node took a peer for unreachable in these two rounds.
+
+| Round | Receipts: half, 99%, last | Statistics: half, last | Shards: half, last | Publication | Teacher wait |
+|---|---|---|---|---|---|
+| Version 1, of 2.4 MB | 38, 66, 68, from each site's own start | 5.9, 9.2 | 23, 25 | 25 | 31 |
+| A patch of 0.6 MB | 40, 71, 75 | 5.1, 9.5 | 9.8, 12 | 12 | 16 |
+
+The statistics are now three quarters of the publication, and the servers are two thirds idle meanwhile. The largest node needed 2.7 GiB.
+
+My first start failed, because a close by command needs an idle site, which was the 20,001st. I abandoned that round, in which nodes had logged
+seven false verdicts. All runs together cost 336 core-hours.
