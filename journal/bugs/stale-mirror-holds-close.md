@@ -16,3 +16,6 @@ so a site whose attempt was never registered would lose its wait.
 **Cost.** A report has one name per lost attempt, for up to 60 s.
 
 **Test.** `test_awaited_retry_holds_the_close_until_its_receipt_or_the_death_of_the_gateway`.
+
+**A regression.** The full test run found that a starting node ended with an `IndexError` if a peer reported awaited retries before its own mirror
+had a round. Such a mirror now counts no upload as finished (`test_no_upload_is_finished_in_the_empty_mirror_of_a_starting_node`).

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata.records import AwaitedRetries
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import ErrorCode, NotDurableError, StorageFullError
@@ -69,6 +70,11 @@ async def test_awaited_retry_holds_the_close_until_its_receipt_or_the_death_of_t
 
     assert observation.upload_delay == timedelta(seconds=expected_seconds)
     assert (observation.oldest_body_at is None) == has_hung_disk
+
+
+def test_no_upload_is_finished_in_the_empty_mirror_of_a_starting_node():
+    instance = Mock(**{"_store.snapshot": Snapshot()})
+    assert not gateway.Gateway.is_upload_finished(instance, "site", 3)
 
 
 @pytest.mark.parametrize(("writable_count", "is_awaited"), [(3, True), (2, False)])

@@ -18,7 +18,7 @@ from petrel.metadata.cluster import migrations
 from petrel.metadata.records import Attempt, ProxySet, Round, Site
 from petrel.metadata.rounds import attempts
 from petrel.metadata.rounds.attempts import AlreadySaved, UploadRequest
-from petrel.metadata.rounds.queries import get_limits, get_newest_round
+from petrel.metadata.rounds.queries import get_limits, get_newest_round, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
     ApiError,
@@ -154,7 +154,8 @@ class Gateway:
         """Whether any node has saved the site's upload, or a later round has opened."""
         snapshot = self._store.snapshot
         revision = snapshot.get_revision(records.UPLOADS.select_round(round_number), site_name)
-        return revision > 0 or round_number < get_newest_round(snapshot).number
+        # A node that is starting polls the others before its mirror has a round.
+        return revision > 0 or any(round_number < each.number for each in list_rounds(snapshot))
 
     def has_attempt(self, attempt_id: str) -> bool:
         return attempt_id in self._attempts
