@@ -17,3 +17,13 @@ in a sixth test had hidden [a stale list of endpoints](bugs/removed-node-serves-
 A search for other sources of chance found none. Hypothesis and Schemathesis are seeded. The only
 unseeded noise outside the fault suite is that of the agents' recording learner, on purpose. The tests
 with the default hourly period that were read stay in round 1, whose window begins at once.
+
+## Three open failures on 0d6a0e6b
+
+One full run had these. Each passed in the previous full run, on c7e184a7, and in three repeats, which shows no fix. The tests are unchanged.
+
+| Test | Failure | What is known |
+|---|---|---|
+| `test_promises_hold_under_faults[3-coded-0]` | `umount` found the disk busy | The node was killed 70 ms after it had started etcd, and no orphan was left. The holder is unknown. List it at the next failure |
+| `test_node_with_a_failed_disk_counts_as_silent[12s-idle-restart]` | `declare-lost` on the node with 12 s syncs timed out after 10 s | An earlier release had the same failure. The command waits for every node's status before its first check, and the restarted node also found the healthy one silent then |
+| `test_bad_sites_neither_close_a_round_nor_hold_it_open[random]` | The close came 2.7 s after the deadline; the limit is 2 s | The screening's time was not recorded |
