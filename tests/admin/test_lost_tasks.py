@@ -9,7 +9,9 @@ from petrel.client.operator import OperatorClient
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata.records import LOST_TASKS
 from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
+from petrel.protocol.recovery.privacy_events import EVENTS_DIRECTORY
 from petrel.protocol.recovery.task_records import read_lost_tasks
+from petrel.protocol.tasks import get_task_directory
 from petrel.server.reference_records import REVOKED_TOKENS_FILE
 from tests.admin.disk_copies import copy_disks, roll_back_without_evidence
 from tests.admin.operator_support import run_json_command, wait_until
@@ -17,6 +19,7 @@ from tests.admin.recovery_support import create_backup, restore_backup, run_oper
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
 from tests.admin.test_stolen_credentials import is_token_valid
+from tests.expected_failures import expect_failure, require_setup
 
 pytestmark = pytest.mark.slow
 
@@ -95,3 +98,17 @@ def test_lost_task_is_charged_from_its_addition(network):
         charge_lost_tasks(transaction := Transaction(Snapshot()), events, start, end)
         rhos.append(transaction.get_writes(LOST_TASKS)["skin"])
     assert rhos[0] == rhos[1] > 0
+
+
+@expect_failure("the cluster directory has no record of the task's first settings")
+def test_lost_task_of_release_0_5_is_charged_for_its_own_noise(network):
+    with require_setup():
+        create_backup(network)
+        with TaskNetwork(network, "chest") as chest:
+            # That release's `task add` left the task's directory empty.
+            shutil.rmtree(get_task_directory(network.cluster.directory, "chest") / EVENTS_DIRECTORY)
+            chest.publish_round()
+            rho = chest.operator.get_privacy_report().cumulative_rho
+        restore_backup(network)
+
+    assert network.operator.list_lost_tasks()["chest"] >= rho

@@ -15,6 +15,7 @@ from tests.admin.recovery_support import create_backup, restore_backup, run_oper
 from tests.admin.small_network import start_small_network
 from tests.admin.test_high_water_marks import rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, set_noise
+from tests.expected_failures import expect_failure
 from tests.stored_files import copy_without_data
 
 pytestmark = pytest.mark.slow
@@ -93,10 +94,17 @@ def test_lost_manifest_with_less_noise_also_covers_the_later_lost_versions(netwo
     assert get_cumulative_rho(network) >= last.privacy.cumulative_rho + repeated_rho
 
 
-def test_restores_from_two_directories_reuse_no_number_with_a_wrong_clock(network, tmp_path):
-    backup_path = shutil.copytree(network.directory / "backup", tmp_path / "backup")
-
+@pytest.mark.parametrize(
+    "shares_backup",
+    [True, pytest.param(False, marks=expect_failure("only the clocks order the two restores"))],
+)
+def test_restores_from_two_directories_reuse_no_number_with_a_wrong_clock(
+    network, tmp_path, shares_backup
+):
     def restore_copy(days_ahead):
+        backup_path = tmp_path / ("backup" if shares_backup else f"backup-{days_ahead}")
+        if not backup_path.exists():
+            shutil.copytree(network.directory / "backup", backup_path)
         cluster_path = tmp_path / f"cluster-{days_ahead}"
         copy_without_data(network.cluster.directory, cluster_path)
         now = datetime.now(UTC) + timedelta(days=days_ahead)

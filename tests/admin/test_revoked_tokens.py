@@ -12,7 +12,8 @@ from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
-from tests.admin.test_stolen_credentials import recover_operator
+from tests.admin.test_stolen_credentials import is_token_valid, recover_operator
+from tests.expected_failures import expect_failure, require_setup
 
 pytestmark = pytest.mark.slow
 
@@ -143,3 +144,16 @@ def test_token_that_a_restore_invalidated_cannot_be_issued_again(network):
 
     with pytest.raises(ProblemError, match="was revoked"):
         network.operator.add_operator("second", token=token)
+
+
+@expect_failure("without the cluster key, only the lost nodes have recorded the revocation")
+def test_restore_keeps_a_revocation_that_no_directory_has_recorded(network):
+    with require_setup():
+        revoked = network.operator.add_operator("second")
+        create_backup(network)
+        with OperatorClient(network.operator.credentials, retry_seconds=60) as token_only:
+            token_only.revoke_operator("second")
+        assert not is_token_valid(revoked)
+        restore_backup(network, keeps_reference_files=False)
+
+    assert not is_token_valid(revoked)

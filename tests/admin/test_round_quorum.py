@@ -22,7 +22,7 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.admin.small_network import NAMES, start_small_network
-from tests.expected_failures import expect_failure
+from tests.expected_failures import expect_failure, require_setup
 
 QUORUM = 6
 """Of the nine sites of a SmallNetwork."""
@@ -450,3 +450,15 @@ def test_complete_round_without_a_quorum_keeps_the_trusted_labels(tmp_path):
         with suppress(AssertionError):  # The wait times out if the round stays open.
             wait_for_coverage(network, number)
         assert all(network.operator.list_teachers(1)[0].coverage)
+
+
+@pytest.mark.slow
+@expect_failure("an explicit round.min_uploads below the quorum lets the deadline close the round")
+def test_deadline_keeps_the_trusted_labels_if_the_minimum_is_below_the_quorum(network):
+    with require_setup():
+        number = begin_round(network, {"round.min_uploads": QUORUM - 2})
+        network.upload_round(range(QUORUM - 2))
+    with suppress(AssertionError):  # The wait times out if the round stays open.
+        wait_until(lambda: network.operator.get_round(number).teacher_version)
+
+    assert all(network.operator.list_teachers(1)[0].coverage)

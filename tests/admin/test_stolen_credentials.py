@@ -26,6 +26,7 @@ from petrel.server.methods.nodes import HAS_KEY_GENERATION
 from tests.admin.operator_support import run_command, run_json_command, scrape_metrics
 from tests.admin.recovery_support import create_backup, restore_backup
 from tests.admin.small_network import start_small_network
+from tests.expected_failures import expect_failure
 from tests.server.raw_http import RawConnection
 from tests.server.suspended_etcd import suspend_etcd
 from tests.stored_files import copy_without_data
@@ -300,7 +301,7 @@ def test_credentials_issued_after_a_rotation_never_trust_the_retired_key(network
         assert verifier.verify_document(msgspec.json.encode(current), RoundInfo) == current
 
 
-@pytest.mark.xfail(strict=True, reason="a retired key's forged manifest makes version numbers skip")
+@expect_failure("a retired key's forged manifest makes version numbers skip")
 def test_retired_key_cannot_change_the_next_version_number(network):
     cluster = network.cluster
     run_command(cluster.admin_credentials_path, "cluster", "rotate-keys", cluster.directory)

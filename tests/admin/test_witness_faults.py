@@ -16,7 +16,7 @@ from petrel.protocol.signatures import sign_document
 from petrel.server.config import ConfigError, NodeDirectory, read_secrets
 from petrel.server.witness_bucket import WitnessBucket
 from petrel.storage.buckets import Bucket
-from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.disk_copies import copy_disks, roll_back_disks, roll_back_without_evidence
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
@@ -24,6 +24,7 @@ from tests.admin.task_network import TaskNetwork
 from tests.admin.test_object_storage import configure_witness, server, store  # noqa: F401
 from tests.admin.test_proxy_set_recovery import update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.expected_failures import expect_failure, require_setup
 from tests.object_store import ACCESS_KEY, BUCKET, SECRET_KEY
 
 pytestmark = pytest.mark.slow
@@ -222,3 +223,17 @@ def test_witness_proves_the_loss_of_a_version_that_a_retired_key_signed(store, n
 
     assert (fork.seen_version, fork.is_confirmed) == (2, True)
     run_operator_command(network, "teacher", "dismiss-fork", exit_code=1)
+
+
+@expect_failure("the witness has no record of receipts")
+def test_witness_reveals_a_lost_receipt(store, network):  # noqa: F811
+    with require_setup():
+        copy_disks(network.cluster)  # It restarts the node, which then uses the witness.
+        [lost] = network.upload_round([0])
+        roll_back_without_evidence(network)
+        network.upload_round(range(1, 8))
+        network.operator.close_round(lost.round)
+        wait_for_manifest(store, network, "default")
+
+    upload_count = network.operator.get_round(lost.round).upload_count
+    assert upload_count == 8 or network.operator.get_status().fork

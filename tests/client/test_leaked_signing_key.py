@@ -18,7 +18,11 @@ from tests.client.test_retired_keys import CA_CERTIFICATE, OLD_KEYS, SUCCESSOR, 
 from tests.expected_failures import expect_failure
 
 
-@pytest.mark.xfail(strict=True, reason="a thief who answers for a node can hide the rotation")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a thief who answers for a node can hide the rotation",
+)
 @pytest.mark.parametrize("document_type", [Manifest, EndpointList])
 def test_site_refuses_a_retired_key_although_its_successor_is_withheld(tmp_path, document_type):
     credentials = Credentials(["https://node.test"], "t", CA_CERTIFICATE, [OLD_KEYS.public_key])

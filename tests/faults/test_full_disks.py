@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from collections import Counter
 from contextlib import ExitStack
 from functools import partial
 from itertools import product
@@ -16,6 +17,7 @@ from petrel.client.errors import NotSavedError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin import operator_support
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, wait_until
+from tests.expected_failures import expect_failure, require_setup
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -27,6 +29,7 @@ from tests.faults.testbed.commands import run_command
 from tests.faults.testbed.isolation import mount_runtime_directory
 from tests.faults.testbed.network import create_network, get_host
 from tests.faults.testbed.node import Node, compile_clock_library, kill_nodes
+from tests.metadata.test_reserved_space import mount_volume
 from tests.server.byte_workers import set_core_count
 
 FREE_BYTES = 300 * 2**20
@@ -137,3 +140,40 @@ def test_rounds_publish_after_the_uploads_of_two_tasks_fill_all_disks(tmp_path, 
             assert operator.get_round(1).upload_count == sum(r.task == task for r in receipts)
         for task in tasks:
             assert wait_until(partial(try_upload, sites[-1], task)).round == 2
+
+
+@pytest.mark.slow
+@expect_failure("each task's uploads take the space that the other needs for round.min_uploads")
+def test_disk_with_space_for_one_round_admits_the_minimum_of_one_of_two_tasks(tmp_path):
+    """Beside its reserves, the disk has space for 29 uploads of 2 MB."""
+    shape, tasks, min_uploads = (100_000, 40), ["default", "second"], 24
+    settings = SMALL_NETWORK_SETTINGS | {"round.min_uploads": min_uploads}
+    cluster = LocalCluster(tmp_path / "cluster", 1, *shape, settings)
+    set_core_count(cluster, 1)
+    directory, predictions = cluster.get_data_directory(0), create_predictions(shape, 0)
+    receipt_counts, refused_tasks = Counter(), set()
+
+    def try_upload(site, task):
+        with Client(site, state_directory=tmp_path / "state", task=task, retry_seconds=2) as client:
+            try:
+                client.upload_predictions(predictions, should_validate=False)
+                receipt_counts[task] += 1
+            except NotSavedError as error:
+                assert "insufficient_storage" in str(error)
+                refused_tasks.add(task)
+
+    with require_setup(), mount_volume(directory, "1g"), cluster:
+        sites = cluster.add_sites([f"site-{index}" for index in range(min_uploads + 1)])
+        options = [f"--set={name}={value}" for name, value in settings.items()]
+        options += [f"--images={shape[0]}", f"--findings={shape[1]}"]
+        run_petrel = partial(operator_support.run_command, cluster.admin_credentials_path, "task")
+        run_petrel("add", tasks[1], *options)
+        run_petrel("enrol", tasks[1], *(site.name for site in sites))
+        size = shutil.disk_usage(directory).used + 120 * 2**20
+        run_command("mount", "-o", f"remount,size={size}", directory)
+        for site, task in product(sites[:min_uploads], tasks):
+            if task not in refused_tasks:
+                try_upload(site, task)
+        assert receipt_counts.total() >= min_uploads
+
+    assert max(receipt_counts.values()) >= min_uploads

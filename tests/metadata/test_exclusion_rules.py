@@ -1,5 +1,6 @@
 """Which node restarts a serving cluster without its dead nodes, and which members then start."""
 
+import pytest
 from msgspec.structs import replace
 
 from petrel.etcd.supervisor.absence_rules import AbsenceRecord
@@ -8,6 +9,7 @@ from petrel.etcd.supervisor.outage_rules import plan_exclusion
 from petrel.etcd.supervisor.recovery_rules import decide_recovery
 from petrel.etcd.supervisor.start_rules import LogState
 from petrel.rpc.node_list import NodeList
+from tests.expected_failures import expect_failure
 
 NODE_LIST = NodeList(2, (), ("active",) * 5)
 WITNESS_STATUS = SupervisorStatus(
@@ -85,3 +87,26 @@ def test_recovery_of_uncommitted_entries_has_a_base_that_covers_every_log():
     reports[3] = replace(WITNESS_REPORT, log=LogState(2, 12, 2), commit_index=9)
     timeline = decide_recovery("", NODE_LIST, reports, set()).starts[0].history[1]
     assert (timeline.base_index, timeline.lost_nodes) == (12, (4,))
+
+
+@pytest.mark.parametrize(
+    "broken_links",
+    [
+        pytest.param([{0, 3}], id="one"),
+        pytest.param(
+            [{0, 3}, {1, 2}], id="two", marks=expect_failure("restarted members could not serve")
+        ),
+    ],
+)
+def test_some_node_excludes_a_dead_one_while_each_reaches_a_quorum(broken_links):
+    statuses = {
+        index: replace(
+            WITNESS_STATUS, silent_nodes={4, *(i for i in range(4) if {i, index} in broken_links)}
+        )
+        for index in range(4)
+    }
+
+    def get_received_statuses(index):
+        return {i: each for i, each in statuses.items() if i not in statuses[index].silent_nodes}
+
+    assert any(plan_exclusion(index, NODE_LIST, get_received_statuses(index)) for index in statuses)

@@ -1,7 +1,9 @@
 """The files that a node must write in a recovery, on a disk without free space."""
 
 import contextlib
+import os
 import subprocess
+from itertools import product
 
 import pytest
 
@@ -15,13 +17,15 @@ from petrel.etcd.supervisor.messages import (
 )
 from petrel.etcd.supervisor.timelines import Timeline
 from petrel.files.reserved_writes import RESERVED_BYTES, replace_reserved_file, reserve_space
+from petrel.protocol.errors import UnavailableError
+from tests.expected_failures import expect_failure, require_setup
 from tests.metadata.member_cluster import MemberCluster
 
 
 @contextlib.contextmanager
-def mount_volume(path):
-    path.mkdir()
-    command = ["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", path]
+def mount_volume(path, size="1m"):
+    path.mkdir(exist_ok=True)
+    command = ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path]
     if subprocess.run(command, capture_output=True).returncode != 0:
         pytest.skip("mounting a tmpfs is not permitted")
     try:
@@ -82,3 +86,28 @@ def test_content_may_exceed_the_reserved_size(tmp_path):
     for content in (b"1" * 2 * RESERVED_BYTES, b"2", b"3", b"4"):
         replace_reserved_file(path, content)
         assert path.read_bytes().rstrip() == content
+
+
+@expect_failure("overwriting a spare file needs a free block there")
+async def test_node_with_a_full_copy_on_write_disk_confirms_a_recovery(tmp_path):
+    """Sparse spare files emulate that file system: each write to them allocates a block."""
+    cluster = MemberCluster(tmp_path, 3)
+    volume_path = cluster.get_etcd_path(0).parent
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_exit(cluster)
+        stack.enter_context(mount_volume(volume_path))
+        with require_setup():
+            cluster.start(0)
+            stack.push_async_callback(cluster.kill, 0)
+            await cluster.wait_for_status(0, "first start")
+            for path, size in product(volume_path.rglob("*.spare-*"), (0, RESERVED_BYTES)):
+                os.truncate(path, size)
+            fill_volume(volume_path)
+            handlers = cluster.supervisors[0].handlers
+            await handlers[JOIN_RECOVERY](JoinRecovery("recovery", None))
+        request = ConfirmRecovery("recovery", {}, 0, 1, [Admission(2, 1)])
+        try:
+            response = await handlers[CONFIRM_RECOVERY](request)
+        except UnavailableError as error:
+            response = error
+        assert "No space left" not in str(response)

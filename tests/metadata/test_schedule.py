@@ -18,6 +18,7 @@ from petrel.server.scheduling.reports import (
     merge_reports,
     select_clock_offset,
 )
+from tests.expected_failures import expect_failure
 
 TEN_O_CLOCK = datetime(2030, 1, 1, 10, tzinfo=UTC)
 HOURLY = RoundSettings()
@@ -208,3 +209,9 @@ def test_long_outage_is_given_back_after_the_last_retry_extension(outage_seconds
     observation = Observation(time, time, timedelta(seconds=outage_seconds))
     extended = schedule.update_window(round_, None, HOURLY, observation)
     assert extended.deadline - round_.deadline >= timedelta(seconds=180)
+
+
+@expect_failure("the close waits for at most one window")
+def test_upload_that_the_cluster_delays_for_over_a_window_keeps_its_round():
+    observation = Observation(get_time(10 + 14), upload_delay=timedelta(minutes=15))
+    assert not schedule.is_deadline_final(create_round(), observation, gateways={0})

@@ -13,6 +13,7 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_proxy_set_recovery import update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.expected_failures import expect_failure, require_setup
 
 pytestmark = pytest.mark.slow
 SCORES = create_predictions(SHAPE, 0)
@@ -56,3 +57,16 @@ def test_salt_from_before_a_rotation_confirms_no_later_receipt(network, rotated)
 
     with network.create_client() as client:
         assert client.upload_predictions(SCORES).sha256 != hashlib.sha256(body).hexdigest()
+
+
+@expect_failure("that SDK recognizes a retry only if `upload_salt` is constant")
+def test_salt_of_the_0_4_sdk_changes_with_the_token_and_the_keys(network):
+    with require_setup():
+        with network.create_client() as client:
+            leaked_salt = client.get_site().upload_salt
+        network.credentials[0] = network.operator.rotate_site_token("site-0")
+        run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
+        network.publish_round(range(1, 8))
+
+    with network.create_client() as client:
+        assert client.get_site().upload_salt != leaked_salt

@@ -148,3 +148,10 @@ def test_reserve_is_bounded_and_a_flood_does_not_inherit_its_stale_slots(flooded
 @expect_failure("before a handshake, nothing distinguishes the clients of one address")
 def test_stalled_handshakes_do_not_delay_that_of_the_same_host(flooded_registry):
     assert flooded_registry.free_anonymous_slot("flood")
+
+
+@expect_failure("enough addresses fill the reserve too")
+def test_stalled_handshakes_of_many_hosts_do_not_delay_that_of_another(flooded_registry):
+    for index in range(100):
+        add_stalled_connections(flooded_registry, f"host-{index}")
+    assert flooded_registry.free_anonymous_slot("site")

@@ -1,20 +1,26 @@
 """A disk hangs only if it completes nothing while the disks of a quorum do."""
 
 import asyncio
+import errno
 import math
 import os
 import threading
 import time
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.methods import Empty, Method
 from petrel.server import hung_disk
-from petrel.server.hung_disk import HungDiskMonitor
+from petrel.server.hung_disk import SUSPICION_INTERVAL_COUNT, HungDiskMonitor
 from petrel.server.methods.storage import READ_FRAGMENTS
+from petrel.server.processes.supervisor import WorkerHealth
+from petrel.server.services.core import CoreServices
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from tests.expected_failures import expect_failure
 from tests.metadata.member_cluster import create_peer_certificates
 from tests.server.test_peers import (
     TIMEOUT_SECONDS,
@@ -22,6 +28,7 @@ from tests.server.test_peers import (
     run_two_nodes,
     wait_until,
 )
+from tests.storage.fragments import write_fragments
 
 
 @pytest.fixture
@@ -128,3 +135,67 @@ async def test_calls_that_need_a_hung_disk_fail(tmp_path):
         assert 1 not in nodes[0].get_reachable_addresses()
         with pytest.raises(UnavailableError, match="node 1 is unreachable"):
             await nodes[0].call(1, READ_FRAGMENTS, [])
+
+
+@expect_failure("a verdict needs a quorum of other disks, which one node cannot be")
+async def test_hung_disk_is_detected_on_two_nodes(tmp_path, may_sync):
+    monitor = create_monitor(tmp_path, 1, lambda: -math.inf, Counter())
+    monitor._peers.quorum_size, monitor._peers.registry.node_list.voters = 2, frozenset({0, 1})
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        check = asyncio.create_task(monitor.check_disk())
+        await wait_until(lambda: monitor.is_hung or check.done())
+        may_sync.set()
+        await check
+    assert monitor.is_hung
+
+
+@expect_failure("the probe reads only its own block")
+async def test_disk_that_hangs_on_the_blocks_of_a_fragment_is_detected(tmp_path, monkeypatch):
+    store, has_hung, may_read = FragmentStore(tmp_path), threading.Event(), threading.Event()
+    write_fragments(store, [(AttemptKey(1, "a" * 32), 0, bytes(48))])
+    monitor = create_monitor(tmp_path, 4, lambda: -math.inf, Counter())
+
+    def read_block(descriptor, *_):
+        """The probe's file has no name, and its reads end at once."""
+        if os.fstat(descriptor).st_nlink:
+            has_hung.set()
+            may_read.wait()
+        raise OSError(errno.EIO, "Input/output error")
+
+    for name in ("pread", "preadv"):
+        monkeypatch.setattr(os, name, read_block)
+    for name in ("pwrite", "fdatasync"):
+        monkeypatch.setattr(os, name, lambda *_: None)
+    monitor._sync_probe_file()  # It creates the file, so no later probe waits for the real disk.
+    arguments = store.read_fragment, AttemptKey(1, "a" * 32), Extent(0, 48)
+    read = asyncio.create_task(asyncio.to_thread(*arguments))
+    try:
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            await wait_until(has_hung.is_set)
+            for _ in range(SUSPICION_INTERVAL_COUNT + 2):
+                await asyncio.sleep(hung_disk.INTERVAL_SECONDS)
+                await monitor.check_disk()
+        assert monitor.is_hung
+    finally:
+        may_read.set()
+        await read
+
+
+@expect_failure("the report for a close starts no probe")
+async def test_close_knows_of_a_hang_that_began_after_the_last_probe(tmp_path, may_sync):
+    monitor = create_monitor(tmp_path, 4, lambda: -math.inf, Counter())
+    byte_workers = AsyncMock(**{"ping_workers.return_value": WorkerHealth()})
+    core = SimpleNamespace(hung_disk=monitor, byte_workers=byte_workers)
+    assert (await CoreServices.check_workers(core)).silent_since < math.inf
+
+
+@expect_failure("a full disk answers the probe, so it counts toward the quorum")
+async def test_slow_disk_returns_if_too_many_other_disks_are_full(tmp_path, may_sync):
+    monitor = create_monitor(tmp_path, 4, lambda: -math.inf, Counter())
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        check = asyncio.create_task(monitor.check_disk())
+        await wait_until(lambda: monitor.is_hung)
+        monitor._peers.statuses |= {index: create_status(index, usable_bytes=0) for index in (1, 2)}
+        may_sync.set()
+        await check
+    assert not monitor.is_hung

@@ -1,17 +1,26 @@
 """A request that has waited is answered only if its token is still known to be valid."""
 
+import asyncio
 import time
 from contextlib import ExitStack, suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import psutil
 import pytest
 
+from petrel.etcd.transaction import Transaction
+from petrel.metadata import records
+from petrel.metadata.records import Principal
+from petrel.server.http.access import MAX_SHARED_READ_AGE_SECONDS
+from petrel.server.http.admission import STORE
 from petrel.server.http.exchange import DeferredAnswerError
+from petrel.server.http.files import _abort_revoked_downloads
 from petrel.server.http.teacher_polls import TeacherPolls
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, wait_until
 from tests.admin.small_network import start_small_network
+from tests.expected_failures import expect_failure, require_setup
+from tests.metadata.simulated_etcd import VirtualTimeLoop
 from tests.server.api_routes import list_routes, prepare_request
 from tests.server.isolated_node import run_metadata_store
 from tests.server.raw_http import RawConnection
@@ -103,3 +112,27 @@ def test_node_without_a_quorum_ends_its_downloads(tmp_path):
 
         wait_until(lambda: not is_sending(), 60)
         assert read_until_closed(connection) < 10**7
+
+
+@expect_failure("a download outlasts an election, so it also outlasts a short isolation")
+def test_isolated_node_ends_a_download_as_soon_as_it_refuses_new_requests():
+    """The other nodes may revoke the token at any time after the isolation. Time is virtual."""
+
+    async def measure_abort_seconds():
+        async with run_metadata_store() as store:
+            await store.run_transaction(
+                Transaction.put, records.TOKENS, "digest", Principal("site", "site")
+            )
+            await store.read_snapshot()
+            exchange = Mock(head=Mock(shared_tokens=["digest"]), frontend=AsyncMock())
+            request = MagicMock(app={STORE: store})
+            request.__getitem__.return_value = exchange
+            store._member.is_serving = False
+            isolated_at = asyncio.get_running_loop().time()
+            await _abort_revoked_downloads(request)
+            exchange.frontend.abort_downloads.assert_awaited_once_with(["digest"])
+            return asyncio.get_running_loop().time() - isolated_at
+
+    with require_setup(), asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        abort_seconds = runner.run(measure_abort_seconds())
+    assert abort_seconds <= MAX_SHARED_READ_AGE_SECONDS

@@ -13,6 +13,7 @@ from petrel.server.fragments.slice_jobs import SliceKey
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.storage.fragment_store import AttemptKey
 from petrel.storage.layout import get_layout
+from tests.expected_failures import expect_failure
 
 NODES = list(range(5))
 PLAN = RoundPlan(Geometry(500, 1, 100, 16), Placement(create_first_membership(5)), None, None)
@@ -22,7 +23,7 @@ class Node:
     """Node 0, which owns one shard. It is no holder of an upload whose name starts with "r"."""
 
     def __init__(self, monkeypatch, upload_names, written_names):
-        self.now, self.batches, self.cached_names = 0, [], set()
+        self.now, self.shard_index, self.batches, self.cached_names = 0, 0, [], set()
         self.written_names, self.round = set(written_names), Mock(awaits_publication=False)
         monkeypatch.setattr(preparer, "BATCH_SLICE_COUNT", 2)
         monkeypatch.setattr(preparer, "time", SimpleNamespace(monotonic=lambda: self.now))
@@ -45,7 +46,8 @@ class Node:
 
     def list_uncached_slices(self, uploads, slice_indices, is_remote_only):
         uncached = [each for each in uploads if each.name.attempt_id not in self.cached_names]
-        return [SliceKey(upload, 0) for upload in uncached if 0 in slice_indices]
+        index = self.shard_index
+        return [SliceKey(upload, index) for upload in uncached if index in slice_indices]
 
     async def cache_local_slices(self, keys):
         return self.record_batch("disk", {key.upload.name.attempt_id for key in keys})
@@ -87,3 +89,16 @@ async def test_slice_of_a_late_write_is_fetched_only_after_a_delay_or_the_close(
     await node.preparer.prepare_slices()
     assert [batch for batch in node.batches if batch[0] == "network"] == [("network", "c")]
     assert not node.preparer.has_postponed_slices()
+
+
+@pytest.mark.parametrize(
+    "is_busy",
+    [False, pytest.param(True, marks=expect_failure("standby shards wait until no upload does"))],
+)
+async def test_standby_has_its_shard_before_the_close(monkeypatch, is_busy):
+    node = Node(monkeypatch, ["r1", "r2"], [])
+    [shard_index] = preparer.list_standby_shards(PLAN, 0)
+    node.shard_index, node.preparer._load.is_busy = shard_index, is_busy
+    node.preparer._sequence_index = preparer.SEQUENCE_COUNT - 1
+    await node.preparer.prepare_slices()
+    assert node.cached_names == {"r1", "r2"}

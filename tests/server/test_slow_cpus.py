@@ -12,6 +12,7 @@ from petrel.rpc.methods import CpuSupply
 from petrel.server import cpu_meter
 from petrel.server.cpu_meter import CpuMeter, CpuSample, CpuUsage, compute_usage
 from petrel.server.slow_cpu import SlowCpuDetector
+from tests.expected_failures import expect_failure
 from tests.server.test_peers import create_status
 
 OWN_POOL_ID = -1
@@ -189,3 +190,9 @@ def test_tie_for_the_last_verdict_spares_older_ones_of_higher_indices():
     cores[:4] = [2, 1, 1, 1]
     verdicts = exchange_statuses(detectors, cores, range(10, 30))
     assert verdicts[1:] == [{0, 1, 2, 3, 24, 25, 26}] + [{0, 24, 25, 26}] * 18
+
+
+@expect_failure("at most one node in six has the verdict")
+def test_two_slow_nodes_of_nine_are_both_relieved():
+    detectors = [SlowCpuDetector(index, 8) for index in range(9)]
+    assert exchange_statuses(detectors, [2, 2] + [8] * 7, range(30))[-1] == {0, 1}

@@ -7,6 +7,7 @@ import pytest
 from petrel.rpc.methods import LinkQuality
 from petrel.rpc.slow_links import LinkMeter, SlowLinkDetector
 from petrel.server import slow_link
+from tests.expected_failures import expect_failure
 
 LOCAL, REGIONAL = LinkQuality(0.001), LinkQuality(0.07, 0.04)
 DISTANT, CONGESTED, FLAPPING = LinkQuality(0.4), LinkQuality(0.2, 0.2), LinkQuality(0, 0, 3)
@@ -91,3 +92,8 @@ def test_stall_at_the_start_of_a_burst_does_not_make_a_loaded_link_slow(
         states.append(monitor.is_slow)
     assert states == [False, False, False, is_slow]
     assert peers.is_link_loaded != is_slow
+
+
+@expect_failure("a link that carries 40 Mbit/s counts as delayed by its load")
+def test_link_that_is_limited_to_50_mbit_per_second_is_slow():
+    assert list_states(create_detector(), range(1, 60), CONGESTED, bytes_per_second=50e6 / 8)[-1]

@@ -10,6 +10,7 @@ from petrel.server.blobs.key_index import extend_index, find_indexed_round
 from petrel.server.blobs.receipt_files import ReceiptFiles
 from petrel.storage import key_runs
 from petrel.storage.blob_store import BlobStore
+from tests.expected_failures import expect_failure
 
 
 class LocalBlobs:
@@ -91,3 +92,19 @@ async def test_each_archived_receipt_is_read_alone(blobs, site_count):
         assert await files.find_receipt(name, absent_name) is None
     assert {each: await files.find_receipt(name, each) for each in names} == receipts
     assert blobs.read_sizes == [len(content), *map(len, receipts.values())]
+
+
+@expect_failure("a lookup reads every run, and runs of MAX_ENTRY_COUNT are never merged")
+async def test_lookup_reads_no_more_files_after_a_year_than_in_its_first_quarter(
+    blobs, monkeypatch
+):
+    """Each entry stands for an hourly round of 20,000 sites. They are archived daily."""
+    monkeypatch.setattr(key_runs, "MAX_ENTRY_COUNT", key_runs.MAX_ENTRY_COUNT // 20_000)
+    generator, runs, read_counts = random.Random(0), [], []
+    for day in range(1, 366):
+        entries = [(generator.randbytes(12).hex(), day) for _ in range(24)]
+        runs, _ = await extend_index(blobs, runs, entries, day)
+        blobs.read_sizes.clear()
+        await find_indexed_round(blobs, runs, generator.randbytes(12).hex())
+        read_counts.append(len(blobs.read_sizes))
+    assert read_counts[-1] <= max(read_counts[:91])
