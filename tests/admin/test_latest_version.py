@@ -2,6 +2,8 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +13,9 @@ from petrel.client.network.transport import Transport
 from petrel.client.operator import OperatorClient
 from petrel.client.teachers.history import HistoryChecker
 from petrel.client.teachers.reader import fetch_latest_manifest
+from petrel.metadata import records
+from petrel.metadata.records.tasks import Task
+from petrel.metadata.recovery.lost_changes import may_lack_versions
 from petrel.protocol.tasks import get_task_route
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import create_predictions
@@ -199,3 +204,20 @@ def test_closed_task_that_lost_a_retraction_without_the_key_has_no_latest_versio
     run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
 
     assert read_latest_version(network, task="chest") is None
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        pytest.param({"last_version": 2}, id="current"),
+        pytest.param({}, id="0.5.0", marks=expect_failure("its closure has no last_version")),
+    ],
+)
+def test_closed_task_whose_version_2_is_lost_may_lack_versions(fields):
+    task, lost = Task(Mock(), datetime.now(UTC), **fields), Mock(first_version=2, last_version=9)
+    snapshot = Mock(
+        get=lambda table, name="": {records.TASKS: task, records.LATEST_VERSION: 1}.get(table),
+        get_all=lambda table: {"2": lost} if table == records.LOST_HISTORIES else {},
+        derive_value=lambda table, compute, *arguments: compute(snapshot, *arguments),
+    )
+    assert may_lack_versions(snapshot)
