@@ -63,6 +63,18 @@ def test_restore_has_no_latest_version_until_the_next_publication(network):
     assert network.publish_round() == read_latest_version(network) > 2
 
 
+@pytest.mark.parametrize("user_agent", ["petrel proxy/1.0", "proxy/1.0"])
+def test_sdk_learns_of_a_restore_with_a_rewritten_user_agent(network, user_agent):
+    create_backup(network)
+    network.publish_round()
+    restore_backup(network)
+
+    with Transport(network.credentials[0], retry_seconds=0) as transport:
+        headers = {"User-Agent": user_agent}
+        response = transport.send_request("GET", "/v1/teachers/latest", headers=headers)
+    assert json.loads(response.body)["version"] == 1
+
+
 def create_new_client(network, site_index):
     state_directory = network.directory / f"empty-{site_index}"
     return Client(network.credentials[site_index], state_directory=state_directory)

@@ -27,11 +27,13 @@ from petrel.protocol.tasks import DEFAULT_TASK
 from petrel.server.config import NodeDirectory, find_issued_certificate
 from petrel.server.http.seen_versions import SeenVersionHandlers
 from petrel.server.witness_bucket import WitnessBucket
-from petrel.storage.buckets import BucketError, WriteConflictError
+from petrel.storage.buckets import Bucket, BucketError, WriteConflictError
 
 REPORTER = "the witness"
 FIRST_CHECK_SECONDS = 15
 TASK_SUFFIX = ".task.json"
+
+_Replacement = Callable[[Bucket], object]
 
 logger = structlog.get_logger()
 
@@ -75,16 +77,11 @@ class Witness:
         if self._bucket.url is None:
             return
         try:
-            if self._needs_task_check and self._store.task != DEFAULT_TASK:
-                name = f"{self._name}{TASK_SUFFIX}"
-                await self._update_copy(name, self._check_task, self._encode_task)
-                self._needs_task_check = False
-            # The key comes first: a cluster that has lost it can verify the manifest only with it.
-            await self._update_copy(f"{self._name}.key.json", self._check_key, self._encode_key)
-            await self._update_copy(f"{self._name}.json", self._check_manifest, self._get_manifest)
-            if self._needs_task_check:
-                await self._check_lost_tasks()
-                self._needs_task_check = False
+            # Comparisons come first, so a store that refuses writes still reveals a loss.
+            replacements = await self._compare_copies()
+            for replacement in filter(None, replacements):
+                await self._bucket.run_request(replacement)
+            self._needs_task_check = False
             self.has_failed = False
             self._bucket.errors.pop(self._store.task, None)
         except BucketError as error:
@@ -93,6 +90,21 @@ class Witness:
                 self._bucket.errors[self._store.task] = str(error)
                 logger.warning("witness not updated", reason=str(error))
         self._first_check.set()
+
+    async def _compare_copies(self) -> list[_Replacement | None]:
+        """Return the writes in their order: no manifest is stored before its task and its key."""
+        name, is_default = self._name, self._store.task == DEFAULT_TASK
+        copies = [
+            (f"{name}{TASK_SUFFIX}", self._check_task, self._encode_task),
+            # A cluster that has lost the key can verify the manifest only with it.
+            (f"{name}.key.json", self._check_key, self._encode_key),
+            (f"{name}.json", self._check_manifest, self._get_manifest),
+        ]
+        first_index = 0 if self._needs_task_check and not is_default else 1
+        replacements = [await self._compare_copy(*copy) for copy in copies[first_index:]]
+        if self._needs_task_check and is_default:
+            await self._check_lost_tasks()
+        return replacements
 
     async def _read_object(self, name: str) -> tuple[bytes, str]:
         return await self._bucket.run_request(lambda bucket: bucket.read_object(name))
@@ -121,28 +133,29 @@ class Witness:
             return TaskRecord(get_clock_number(published_at) - 1)
         return None
 
-    async def _update_copy(
+    async def _compare_copy(
         self,
         name: str,
         check_copy: Callable[[bytes], Awaitable[bool]],
         get_latest: Callable[[], bytes | None],
-    ) -> None:
+    ) -> _Replacement | None:
         """`check_copy` returns whether it must stay. Raises BucketError and ApiError."""
         content, etag = None, None
         try:
             content, etag = await self._read_object(name)
             if await check_copy(content):
-                return
+                return None
         except FileNotFoundError:
             pass
         except (InvalidInputError, msgspec.DecodeError) as error:
             logger.warning("witness not readable", name=name, reason=str(error))
         except ApiError as error:
             if error.code is ErrorCode.HISTORY_FORKED:
-                return
+                return None
             raise
         if (latest := get_latest()) and latest != content:
-            await self._bucket.run_request(lambda bucket: bucket.replace_object(name, latest, etag))
+            return lambda bucket: bucket.replace_object(name, latest, etag)
+        return None
 
     def _get_task_record(self) -> TaskRecord:
         return TaskRecord(get_last_lost_round(self._store.snapshot.select_task(DEFAULT_TASK)))

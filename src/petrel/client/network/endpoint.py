@@ -23,7 +23,7 @@ from petrel.client.network.connections import POOL_CLASSES
 from petrel.client.network.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
-from petrel.protocol.messages import SLOW_NODE_HEADER
+from petrel.protocol.messages import LOST_VERSIONS_HEADER, SLOW_NODE_HEADER
 from petrel.protocol.operator.nodes import ENDPOINTS_HEADER, REGION_COUNT_HEADER
 from petrel.protocol.tasks import DEFAULT_TASK, get_task_route
 
@@ -151,6 +151,7 @@ class Endpoint:
                 headers={
                     "Authorization": f"Bearer {self._token}",
                     "User-Agent": "petrel",
+                    LOST_VERSIONS_HEADER: "accepted",
                     ENDPOINTS_HEADER: str(self.known_list_version),
                     **(headers or {}),
                 },

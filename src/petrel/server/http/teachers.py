@@ -115,9 +115,11 @@ class TeacherHandlers:
         """The latest version, never older than one that any node has reported."""
         snapshot = await self._polls.read_snapshot(request[EXCHANGE], after, wait)
         latest = get_latest_teacher(snapshot)
-        # The SDK compares the answer with the newest version that it has stored.
+        # The SDK compares the answer with the newest version that it has stored. A proxy may
+        # replace the User-Agent, which alone identifies SDK 0.5.0.
+        is_sdk = "petrel" in request.headers.get("User-Agent", "").split()
         is_uncertain = may_lack_versions(snapshot)
-        is_withheld = is_uncertain and request.headers.get("User-Agent") != "petrel"
+        is_withheld = is_uncertain and not (is_sdk or LOST_VERSIONS_HEADER in request.headers)
         if (
             latest
             and not is_uncertain

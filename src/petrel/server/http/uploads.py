@@ -265,7 +265,7 @@ class UploadHandlers:
                     "the Content-Type and the default User-Agent are those of SDK 0.1.0, which "
                     "names the newest proxy set for an array in any order"
                 )
-        is_sdk = body.is_resumable and user_agent == "petrel"
+        is_sdk = body.is_resumable and "petrel" in user_agent.split()
         if is_sdk and self.store.snapshot.count_records(records.LOST_HISTORIES):
             return (
                 "the request is from an SDK before 0.5.0, which may read an array in the order of "
