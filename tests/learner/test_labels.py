@@ -122,6 +122,9 @@ def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
         ("7.0", "0007.DCM"),
         ("b", "b.png"),
         ("1e+05", "100000.png"),
+        ("1e+05", "0100000.png"),
+        ("1e+05", "1e+05.png"),
+        ("1e+05", "1e+05"),
         ("Scans\\Ward\\B.PNG", "scans/ward/b.png"),
         ("12/7", "0012/007.png"),
         ("7.png", "0007.png"),
@@ -150,6 +153,26 @@ def test_number_that_fits_a_padded_and_an_unpadded_file_is_refused(read_labels, 
         (tmp_path / name).touch()
     with pytest.raises(TableError, match=r"both .*7\.png.* and .*0007\.png"):
         read_labels("path,Edema\na.png,1\n7,0\n")
+
+
+def test_exponent_that_fits_two_files_is_refused_unless_another_row_names_one(
+    read_labels, tmp_path
+):
+    paths = [tmp_path / "1e+05.png", tmp_path / "100000.png"]
+    for path in paths:
+        path.touch()
+    with pytest.raises(TableError, match=r"both .*1e\+05\.png.* and .*100000\.png"):
+        read_labels("path,Edema\na.png,1\n1e+05,0\n")
+    assert read_labels("path,Edema\n1e+05,1\n100000,0\n").paths == list(map(str, paths))
+
+
+@pytest.mark.parametrize(("absent", "present"), [("1e+05", "100000"), ("100000", "1e+05")])
+def test_absent_image_takes_no_file_of_another_row_with_its_number(
+    read_labels, tmp_path, absent, present
+):
+    (tmp_path / f"{present}.png").touch()
+    paths = read_labels(f"path,Edema\n{absent},1\n{present},0\n").paths
+    assert paths == [str(tmp_path / absent), str(tmp_path / f"{present}.png")]
 
 
 def test_absent_image_takes_no_file_of_another_numbering(read_labels, tmp_path):

@@ -25,7 +25,6 @@ from petrel.tables.columns import (
     select_columns,
 )
 from petrel.tables.files import prefix_errors, read_table
-from petrel.tables.image_index import expand_exponents
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
 from petrel.tables.source import LABEL_WORDS, SourceTable
 
@@ -80,10 +79,9 @@ def read_label_table(
         patient_problem = None if patient_ids else _describe_unused_columns(selection, findings)
         if has_classes:
             labels = complete_class_labels(labels, selection.table.describe_row, has_column)
-        column = selection.table.get_text(selection.id_column)
-        cells, names = column.to_pylist(), expand_exponents(column).to_pylist()
+        cells = selection.table.get_text(selection.id_column).to_pylist()
         # A table that was written on Windows has backslashes.
-        listed_paths = [os.fspath(path.parent / name.replace("\\", "/")) for name in names]
+        listed_paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]
         paths = resolve_paths(listed_paths)
     if not any(map(os.path.exists, paths)):
         raise TableError(

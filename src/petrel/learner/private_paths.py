@@ -10,6 +10,7 @@ from pathlib import Path
 
 from petrel.client.images.files import IMAGE_SUFFIXES
 from petrel.protocol.names import fold_name
+from petrel.tables.image_index import expand_exponent
 from petrel.tables.options import TableError
 
 PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?(\.[a-z]+)?$")
@@ -20,8 +21,9 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
     """Return each path's file, or the path itself if no file fits. Raises TableError.
 
     A name may differ in letter case, Unicode composition or leading zeros, or lack its extension.
-    A file that one row names exactly is not another row's respelling. No number has lost zeros
-    if another row names a shorter number of that directory exactly.
+    A number may have an exponent, as R writes it. A file that one row names exactly is not another
+    row's respelling. No number has lost zeros if another row names a shorter number of that
+    directory exactly.
     """
     paths = [path if _is_file(path) else _add_image_suffix(path) for path in listed_paths]
     exact_paths, list_directory = set(filter(None, paths)), cache(_index_directory)
@@ -36,8 +38,9 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
         return [
             entry
             for each in parents
-            for entry in list_directory(each).get(_fold_entry_name(name), [])
-            if (width := _count_digits(entry)) <= _count_digits(name)
+            for spelling in dict.fromkeys([name, expand_exponent(name)])
+            for entry in list_directory(each).get(_fold_entry_name(spelling), [])
+            if (width := _count_digits(entry)) <= _count_digits(spelling)
             or allows_any_width
             or width <= get_min_widths().get(each, width)
         ]
@@ -51,7 +54,7 @@ def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
             raise TableError(
                 f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly"
             )
-        if not files and ROUNDED_NUMBER.fullmatch(Path(path).name):
+        if not files and ROUNDED_NUMBER.fullmatch(expand_exponent(Path(path).name)):
             raise TableError(
                 f"{path!r} is a number that has lost digits; save the column of paths as text"
             )

@@ -1,5 +1,6 @@
 """Matching image IDs, also in the other spellings that tools give them."""
 
+import re
 from bisect import bisect_left
 from decimal import Decimal
 from functools import partial
@@ -15,6 +16,7 @@ from petrel.tables.id_columns import IMAGE_EXTENSION
 UNKNOWN_ROW = -1
 AMBIGUOUS_ROW = -2
 MAX_COMPARED_DEPTH = 100
+EXACT_EXPONENT = re.compile(r"[1-9](\.\d{1,14})?e\+(0\d|1[0-4])", re.ASCII)
 
 
 class ImageIndex:
@@ -120,16 +122,21 @@ def _canonicalize_ids(image_ids: Any) -> Any:
 
 
 def expand_exponents(image_ids: Any) -> Any:
-    """Undo R's `1e+05`, which is exact below 10^15. Excel's `1.23E+11` has lost digits."""
-    has_exponent = pc.match_substring_regex(image_ids, r"^[1-9](\.\d{1,14})?e\+(0\d|1[0-4])$")
+    """Apply `expand_exponent` to an Arrow array."""
+    has_exponent = pc.match_substring_regex(image_ids, f"^{EXACT_EXPONENT.pattern}$")
     if not pc.any(has_exponent).as_py():
         return image_ids
     cells = image_ids.to_pylist()
     for index in np.flatnonzero(np.asarray(has_exponent)):
-        # R uses an exponent only if that is shorter, unlike printf's `%g`, which rounds.
-        if len(expanded := f"{Decimal(cells[index]):f}") > len(cells[index]):
-            cells[index] = expanded
+        cells[index] = expand_exponent(cells[index])
     return pa.array(cells, image_ids.type)
+
+
+def expand_exponent(name: str) -> str:
+    """Undo R's `1e+05`, which is exact below 10^15. Excel's `1.23E+11` has lost digits."""
+    expanded = f"{Decimal(name):f}" if EXACT_EXPONENT.fullmatch(name) else name
+    # R uses an exponent only if that is shorter, unlike printf's `%g`, which rounds.
+    return expanded if len(expanded) > len(name) else name
 
 
 def _count_directories(paths: Any) -> NDArray[np.int64]:
