@@ -21,7 +21,8 @@ Announcing the list's version from the start would add the nodes' own URLs to ev
 A header with the region's URLs could exceed a proxy's limit.
 
 **Limits.** A running client learns of a renamed region only when the nodes change, and so does one with a stored list that has regions.
-A site that uses relays with other URLs still has only the round trips. By reading, a poll that replaces a failed one can share the region of the remaining poll.
+A site that uses relays with other URLs still has only the round trips. So does one whose regions are unnamed; if they are under 15 ms apart, nothing
+tells them apart, and `tests/client/test_long_poll_regions.py` expects that failure. [A later fix](replaced-poll-shares-region.md) covers a poll that replaces a failed one.
 
 **Tests.** `test_second_long_poll_leaves_a_named_region_that_is_as_near_as_the_others` and
 `test_waiting_client_learns_the_regions_of_the_first_nodes_and_adds_no_endpoint`.

@@ -73,8 +73,9 @@ def test_sites_spread_over_the_nearest_nodes_and_share_one_measurement(tmp_path,
 
 def test_second_long_poll_goes_to_another_region(tmp_path, measured_hosts):
     (transport := create_transport(tmp_path)).prefer_nearest_endpoints()
-    endpoints = transport.list_hedged_endpoints()
-    assert [endpoint.rank for endpoint in endpoints] == [0, 1, 0, 0, 1, 1, 1, 1, 1]
+    first = transport.endpoints[0]
+    endpoints = [first, *transport.list_hedged_endpoints(first)]
+    assert [endpoint.rank for endpoint in endpoints] == [0, 1, 1, 1, 1, 1, 1, 0, 0]
 
 
 def test_second_long_poll_leaves_a_named_region_that_is_as_near_as_the_others(
@@ -85,7 +86,8 @@ def test_second_long_poll_leaves_a_named_region_that_is_as_near_as_the_others(
     for site_index in range(30):
         transport = create_transport(tmp_path, site_index)
         transport.endpoint_store.record_list(EndpointList("id", 9, urls, [], regions=regions))
-        first, second, *_ = transport.list_hedged_endpoints()
+        first = transport.endpoints[0]
+        second = transport.list_hedged_endpoints(first)[0]
         assert urls.index(first.url) % 3 != urls.index(second.url) % 3
 
 

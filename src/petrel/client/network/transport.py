@@ -315,17 +315,19 @@ class Transport:
         """Have the next call return to the nearest nodes."""
         self._failback_at = -math.inf
 
-    def list_hedged_endpoints(self) -> list[Endpoint]:
-        """Return the endpoints with one of another region second, which survives the first's.
+    def list_hedged_endpoints(self, polled: Endpoint) -> list[Endpoint]:
+        """Return the other endpoints, first those that would survive the region of `polled`.
 
         The endpoint list has the regions if the operator has named them. Otherwise the ranks tell.
         """
-        first, *others = self.endpoints
-        region_urls = self.endpoint_store.list_region_endpoints(first.url)
-        candidates = [each for each in others if first.rank == 0 and each.rank == 1]
-        candidates += [each for each in others if each.rank < 2]
-        second = next((each for each in candidates if each.url not in region_urls), None)
-        return [first, *sorted(others, key=lambda each: each is not second)]
+        region_urls = self.endpoint_store.list_region_endpoints(polled.url)
+
+        def rank_endpoint(each: Endpoint) -> int:
+            if each.url in region_urls or (each.rank == 2 and each is not self.endpoints[0]):
+                return 2
+            return 0 if (polled.rank, each.rank) == (0, 1) else 1
+
+        return sorted((each for each in self.endpoints if each is not polled), key=rank_endpoint)
 
     def record_success(self, endpoint: Endpoint) -> None:
         """Prefer `endpoint`, which has an open connection, or its substitute, from now on."""

@@ -149,19 +149,16 @@ class ManifestWaiter:
         """Start the missing polls; return when the backoff of another endpoint ends."""
         if time.monotonic() < self._backoff.retry_at < deadline:
             return self._backoff.retry_at
-        next_start_at = math.inf
-        for endpoint in self._transport.list_hedged_endpoints():
-            if self._after_version is None and self._polls:
-                hedge_at = max(map(self._started_at.__getitem__, self._polls)) + HEDGE_SECONDS
-                if time.monotonic() < hedge_at:
+        while len(self._polls) < POLL_COUNT:
+            candidates = self._transport.endpoints
+            if polled := next(iter(self._polls), None):
+                hedge_at = self._started_at[polled] + HEDGE_SECONDS
+                if self._after_version is None and time.monotonic() < hedge_at:
                     return hedge_at
-            if len(self._polls) == POLL_COUNT:
-                return math.inf
-            if endpoint in self._polls:
-                continue
-            if endpoint.retry_at > time.monotonic():
-                next_start_at = min(next_start_at, endpoint.retry_at)
-                continue
+                candidates = self._transport.list_hedged_endpoints(polled)
+            endpoint = next((e for e in candidates if e.retry_at <= time.monotonic()), None)
+            if endpoint is None:
+                return min((each.retry_at for each in candidates), default=math.inf)
             max_seconds = POLL_SECONDS if self._is_connected else 0
             poll_seconds = math.ceil(max(0, min(max_seconds, deadline - time.monotonic())))
             include_patch = (
@@ -176,7 +173,7 @@ class ManifestWaiter:
             )
             if include_patch:
                 self._patch_poll = poll
-        return math.inf if len(self._polls) == POLL_COUNT else next_start_at
+        return math.inf
 
     def _collect_polls(self) -> ServedManifest | None:
         for endpoint in filter(self._polls.__contains__, self._transport.endpoints):
