@@ -63,6 +63,28 @@ def test_most_rows_are_published_near_the_honest_votes(
         assert (top_shares > shares.max(axis=1) - 0.15).mean() > 0.97
 
 
+@expect_failure("a class with under about 30% of the votes falls to its low votes")
+@pytest.mark.parametrize("has_colluders", [False, True])
+def test_images_without_a_class_of_30_percent_are_trusted(has_colluders):
+    votes = generate_grade_votes(class_count=10, deviation=1, has_colluders=has_colluders)
+    aggregator = create_aggregator(votes)
+
+    for _ in range(5):
+        labels = aggregator.combine_round(dict(enumerate(votes)))
+
+    assert np.isfinite(labels).mean() > 0.95
+
+
+def generate_grade_votes(class_count, deviation, has_colluders=False):
+    """Return one-hot votes [site, image, class]. Colluders vote two grades higher."""
+    generator = np.random.default_rng(0)
+    severities = generator.uniform(0, class_count - 1, IMAGE_COUNT)
+    estimates = generator.normal(severities, deviation, (SITE_COUNT, IMAGE_COUNT))
+    if has_colluders:
+        estimates[:FAULTY_COUNT] = severities + 2
+    return np.eye(class_count)[np.rint(estimates).clip(0, class_count - 1).astype(int)]
+
+
 @pytest.mark.parametrize("share", [0.4, 0.5, 0.6])
 def test_labels_of_two_classes_are_their_vote_shares_in_every_version(share):
     generator = np.random.default_rng(0)

@@ -222,6 +222,23 @@ def test_more_noise_does_not_make_attacked_cells_trusted(rng, settings):
     assert np.isfinite(labels[600:]).mean() > 0.3
 
 
+@pytest.mark.parametrize(
+    "has_colluders",
+    [False, pytest.param(True, marks=expect_failure("the other sites' support radius is short"))],
+)
+def test_colluders_on_few_images_leave_other_labels_trusted_with_a_short_radius(rng, has_colluders):
+    """Of a roster of 60, 21 honest sites and 12 that may collude vote on the first 600 images."""
+    logits = rng.normal(rng.normal(-4, 2, 20_000), 0.5, (200, 20_000))
+    logits[33:, :600] = np.nan
+    if has_colluders:
+        logits[:12, :600] = 6
+    rosters, settings = np.arange(200)[:, None] < 60, {"clip_radius_logits": 0.5}
+
+    *_, labels = combine_rounds([expit(logits)] * 8, rosters=rosters, settings=settings)
+
+    assert np.isfinite(labels[600:]).mean() > 0.8
+
+
 @pytest.mark.parametrize("has_colluders", [False, True])
 def test_sites_that_follow_an_unrelated_feature_do_not_replace_informed_ones(rng, has_colluders):
     feature, noise = rng.normal(size=4000), rng.normal(size=(100, 4000))

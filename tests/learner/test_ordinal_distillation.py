@@ -8,6 +8,7 @@ from petrel.aggregation import Aggregator, choose_network_settings
 from petrel.learner.class_heads import compute_distributions, create_trainer, fit_teacher_heads
 from petrel.learner.recipe import fit_projection
 from petrel.protocol.codes import encode_by_finding
+from tests.expected_failures import expect_failure
 
 GRADE_SHARES = np.array([0.4, 0.25, 0.18, 0.11, 0.06])
 SITE_COUNT, IMAGE_COUNT, FEATURE_COUNT, GRADE_COUNT = 12, 1024, 32, len(GRADE_SHARES)
@@ -57,6 +58,13 @@ def run_closed_loop(seed, label_count, separation, round_count):
 @pytest.mark.parametrize(("label_count", "separation"), [(60, 0.4), (150, 0.6)])
 def test_teacher_keeps_its_auroc_while_honest_sites_distill(label_count, separation):
     first, last = run_closed_loop(0, label_count, separation, round_count=30)
+
+    assert last > first - 0.008
+
+
+@expect_failure("with 60 labels per site and close grades, the teacher loses over 0.01 in AUROC")
+def test_teacher_of_sites_with_few_labels_keeps_its_auroc_on_close_grades():
+    first, last = run_closed_loop(1, label_count=60, separation=0.25, round_count=60)
 
     assert last > first - 0.008
 
