@@ -23,6 +23,7 @@ match.
 **A second model's finds.** With `7.png` and `0007.png`, the cell `7` silently took the first (AUROC 0.49 against 0.82); that is now refused.
 `7.png` now finds `0007.png`. An absent `100/view.png` took `0100/view.png`, a regression; no number now gains zeros beside a shorter exact one.
 A file that is really named `1e+05.png` [was still skipped](exponent-named-image-skipped.md).
+[One rule](numeric-path-selects-other-image.md) has since replaced these patches.
 
 **Cost.** While an image is unreadable, each round looks up every path again.
 

@@ -126,7 +126,9 @@ def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
         ("1e+05", "1e+05.png"),
         ("1e+05", "1e+05"),
         ("Scans\\Ward\\B.PNG", "scans/ward/b.png"),
-        ("12/7", "0012/007.png"),
+        ("12/7", "12/007.png"),
+        ("3.1", "3.10.png"),
+        ('"3,1"', "03.10"),
         ("7.png", "0007.png"),
         ("\N{LATIN SMALL LETTER E WITH ACUTE}.png", "e\N{COMBINING ACUTE ACCENT}.png"),
     ],
@@ -148,11 +150,38 @@ def test_ambiguous_path_is_refused(read_labels, tmp_path, cell, message):
         read_labels(f"path,Edema\na.png,1\n{cell},0\n")
 
 
-def test_number_that_fits_a_padded_and_an_unpadded_file_is_refused(read_labels, tmp_path):
-    for name in ("7.png", "0007.png"):
-        (tmp_path / name).touch()
-    with pytest.raises(TableError, match=r"both .*7\.png.* and .*0007\.png"):
-        read_labels("path,Edema\na.png,1\n7,0\n")
+@pytest.mark.parametrize("suffix", ["", ".png"])
+@pytest.mark.parametrize(("short", "long"), [("7", "0007"), ("3.1", "3.10"), ("3", "3.0")])
+def test_number_that_fits_two_files_is_refused_until_a_row_tells_them_apart(
+    read_labels, tmp_path, short, long, suffix
+):
+    paths = [str(tmp_path / f"{name}{suffix}") for name in (short, long)]
+    for name in (short, long):
+        (tmp_path / f"{name}{suffix}").touch()
+    with pytest.raises(TableError, match=f"both .*/{short}{suffix}' and .*/{long}{suffix}'"):
+        read_labels(f"path,Edema\na.png,1\n{short},0\n{short},1\n")
+    assert read_labels(f"path,Edema\n{short},0\n{long},1\n").paths == paths
+    assert read_labels(f"path,Edema\n./{short}{suffix},0\n").paths == paths[:1]
+
+
+@pytest.mark.parametrize(("short", "long"), [("7", "0007"), ("3.1", "3.10")])
+def test_number_that_has_its_zeros_is_exact(read_labels, tmp_path, short, long):
+    for name in (short, long):
+        (tmp_path / f"{name}.png").touch()
+    assert read_labels(f"path,Edema\n{long},1\n").paths == [str(tmp_path / f"{long}.png")]
+
+
+def test_absent_image_keeps_the_trailing_zero_of_its_name(read_labels, tmp_path):
+    (tmp_path / "3.1.png").touch()
+    assert read_labels("path,Edema\na.png,1\n3.10,0\n").paths[1] == str(tmp_path / "3.10")
+
+
+@pytest.mark.parametrize("other_name", ["123456", "1.2.840.113619.2"])
+def test_padded_file_is_found_beside_a_shorter_number(read_labels, tmp_path, other_name):
+    paths = [tmp_path / f"{other_name}.png", tmp_path / "0000000007.png"]
+    for path in paths:
+        path.touch()
+    assert read_labels(f"path,Edema\n{other_name},1\n7,0\n").paths == list(map(str, paths))
 
 
 def test_exponent_that_fits_two_files_is_refused_unless_another_row_names_one(
@@ -179,8 +208,10 @@ def test_absent_image_takes_no_file_of_another_numbering(read_labels, tmp_path):
     for name in ("7", "0100"):
         (tmp_path / name).mkdir()
         (tmp_path / name / "view.png").touch()
-    paths = read_labels("path,Edema\n7/view.png,1\n100/view.png,0\n").paths
-    assert paths == [str(tmp_path / name / "view.png") for name in ("7", "100")]
+    with pytest.raises(TableError, match=r"/100/view\.png' is absent.*/0100/view\.png"):
+        read_labels("path,Edema\n7/view.png,1\n100/view.png,0\n")
+    paths = read_labels("path,Edema\n0100/view.png,1\n100/view.png,0\n").paths
+    assert paths == [str(tmp_path / name / "view.png") for name in ("0100", "100")]
 
 
 def test_absent_image_does_not_take_the_file_of_another_row(read_labels, tmp_path):

@@ -4,6 +4,7 @@ import hashlib
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Any
@@ -52,7 +53,7 @@ class TrainingData:
     is_voted: Matrix
     validation: PrivateImages
     validation_digest: str
-    listed_paths: list[str]
+    resolve_paths: Callable[[], list[str]]
     is_unreadable: Matrix
     warnings: list[str]
 
@@ -155,7 +156,7 @@ class HeadLearner:
         return self._data
 
     def _is_current(self, data: TrainingData, proxy_set: ProxySet) -> bool:
-        all_paths = resolve_paths(data.listed_paths) if data.is_unreadable.any() else []
+        all_paths = data.resolve_paths() if data.is_unreadable.any() else []
         paths = list(compress(all_paths, data.is_unreadable))
         return (
             data.proxy.is_current(proxy_set)
@@ -201,7 +202,7 @@ class HeadLearner:
         return TrainingData(
             *(proxy_set.findings, proxy, trainer, is_voted, validation),
             validation_digest=digest.hexdigest(),
-            listed_paths=table.listed_paths,
+            resolve_paths=partial(resolve_paths, table.directory, table.path_cells),
             is_unreadable=~outputs.is_readable,
             warnings=warnings,
         )

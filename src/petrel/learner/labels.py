@@ -44,8 +44,9 @@ MAX_FILE_SIZE = 2**30
 @dataclass(frozen=True)
 class LabelTable:
     paths: list[str]
-    listed_paths: list[str]
-    """As the table spells them, which does not depend on the files that exist."""
+    directory: Path
+    path_cells: list[str]
+    """Relative to `directory`. Unlike `paths`, they do not depend on the files that exist."""
     patient_ids: list[str]
     """Without that column, each image is a patient of its own."""
     labels: NDArray[np.float32]
@@ -63,7 +64,7 @@ def read_label_table(
 ) -> LabelTable:
     """A relative path in the table starts at the table's directory. Raises TableError."""
     if path is None:
-        return LabelTable([], [], [], np.zeros((0, len(findings)), np.float32), None, [])
+        return LabelTable([], Path(), [], [], np.zeros((0, len(findings)), np.float32), None, [])
     schema = TableSchema(PATH_NAMES, [*findings, *CLASS_COLUMN_NAMES] if has_classes else findings)
     with prefix_errors(path):
         table = read_table(path, schema, options, MAX_FILE_SIZE)
@@ -80,16 +81,14 @@ def read_label_table(
         if has_classes:
             labels = complete_class_labels(labels, selection.table.describe_row, has_column)
         cells = selection.table.get_text(selection.id_column).to_pylist()
-        # A table that was written on Windows has backslashes.
-        listed_paths = [os.fspath(path.parent / cell.replace("\\", "/")) for cell in cells]
-        paths = resolve_paths(listed_paths)
+        paths = resolve_paths(path.parent, cells)
     if not any(map(os.path.exists, paths)):
         raise TableError(
             f"{path}: none of its images exists, such as {paths[0]!r}; a relative path starts at "
             "the table's directory, and --id-column selects another column of paths"
         )
     return LabelTable(
-        *(paths, listed_paths, patient_ids or cells, labels),
+        *(paths, path.parent, cells, patient_ids or cells, labels),
         *(problem, known_ids or cells, patient_problem),
     )
 

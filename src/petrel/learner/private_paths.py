@@ -14,74 +14,62 @@ from petrel.tables.image_index import expand_exponent
 from petrel.tables.options import TableError
 
 PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?(\.[a-z]+)?$")
+FRACTION = re.compile(r"^0*(\d+)[.,](\d*[1-9])(0*)(\.[a-z]+)?$")
+SAVED_NUMBER = re.compile(r"(0|[1-9]\d*)([.,](0+|\d*[1-9]))?(e\+\d+)?")
+"""As a spreadsheet or a data frame writes it, so it may have lost zeros."""
 ROUNDED_NUMBER = re.compile(r"(?i)[1-9]([.,]\d+)?e\+\d+")
 
 
-def resolve_paths(listed_paths: Sequence[str]) -> list[str]:
-    """Return each path's file, or the path itself if no file fits. Raises TableError.
+def join_paths(directory: Path, cells: Sequence[str]) -> list[str]:
+    """A table that was written on Windows has backslashes."""
+    return [os.fspath(directory / cell.replace("\\", "/")) for cell in cells]
 
-    A name may differ in letter case, Unicode composition or leading zeros, or lack its extension.
-    A number may have an exponent, as R writes it. A file that one row names exactly is not another
-    row's respelling. No number has lost zeros if another row names a shorter number of that
-    directory exactly.
+
+def resolve_paths(directory: Path, cells: Sequence[str]) -> list[str]:
+    """Return each cell's file, or its path if it has no candidate. Raises TableError.
+
+    A cell's candidates are the files that no other cell names exactly, and that differ from it only
+    in letter case, Unicode composition, the extension or a number's format. It needs exactly one,
+    unless it names a file exactly and is no SAVED_NUMBER.
     """
-    paths = [path if _is_file(path) else _add_image_suffix(path) for path in listed_paths]
-    exact_paths, list_directory = set(filter(None, paths)), cache(_index_directory)
-    get_min_widths = cache(lambda: _measure_min_widths(exact_paths))
+    paths = join_paths(directory, cells)
+    exact_files = [path if _is_file(path) else _add_image_suffix(path) for path in paths]
+    named_files, list_directory = set(exact_files), cache(_index_directory)
 
     @cache
-    def find_entries(path: str, allows_any_width: bool = False) -> list[str]:
+    def find_entries(path: str) -> list[str]:
         parent, name = os.path.split(path)
         if not name:
             return [path]
         parents = [parent] if os.path.isdir(parent or ".") else find_entries(parent)  # noqa: PTH112
-        return [
-            entry
-            for each in parents
-            for spelling in dict.fromkeys([name, expand_exponent(name)])
-            for entry in list_directory(each).get(_fold_entry_name(spelling), [])
-            if (width := _count_digits(entry)) <= _count_digits(spelling)
-            or allows_any_width
-            or width <= get_min_widths().get(each, width)
-        ]
+        keys = dict.fromkeys(map(_fold_entry_name, [name, expand_exponent(name)]))
+        return [e for each in parents for key in keys for e in list_directory(each).get(key, [])]
 
-    def find_respelled_file(path: str, extended_path: str | None) -> str:
-        entries = find_entries(path, allows_any_width=extended_path is not None)
-        files = [each for each in entries if each not in exact_paths and _is_file(each)]
-        if extended_path:
-            files = [extended_path, *(e for e in files if not Path(e).samefile(extended_path))]
+    def resolve_path(cell: str, path: str, exact_file: str | None) -> str:
+        parent, name = os.path.split(path)
+        if exact_file and not SAVED_NUMBER.fullmatch(cell if exact_file == path else name):
+            return exact_file
+        files = [each for each in find_entries(path) if each not in named_files and _is_file(each)]
+        if exact_file:
+            files = [exact_file, *(each for each in files if not Path(each).samefile(exact_file))]
         if len(files) > 1:
             raise TableError(
-                f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly"
+                f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly, with "
+                "its extension, or with './' before a number that has none"
             )
-        if not files and ROUNDED_NUMBER.fullmatch(expand_exponent(Path(path).name)):
+        if not files and ROUNDED_NUMBER.fullmatch(expand_exponent(name)):
             raise TableError(
                 f"{path!r} is a number that has lost digits; save the column of paths as text"
             )
+        # No spreadsheet reformats a directory's number, so it may be another patient's.
+        if files and fold_name(os.path.split(files[0])[0]) != fold_name(parent):
+            raise TableError(
+                f"{path!r} is absent, and the directory of {files[0]!r} has other digits; write "
+                "each directory exactly, or delete the row"
+            )
         return files[0] if files else path
 
-    return [
-        listed_path if path == listed_path else find_respelled_file(listed_path, path)
-        for path, listed_path in zip(paths, listed_paths, strict=True)
-    ]
-
-
-def _count_digits(path: str) -> int:
-    """Return 0 unless the name is a number, apart from its extension."""
-    stem = os.path.basename(path).partition(".")[0]  # noqa: PTH119
-    return len(stem) if stem.isdecimal() else 0
-
-
-def _measure_min_widths(paths: set[str]) -> dict[str, int]:
-    """Return, by directory, the digits of the shortest number in `paths` and their parents."""
-    widths: dict[str, int] = {}
-    for path in paths:
-        parent, name = os.path.split(path)
-        while name:
-            if width := _count_digits(name):
-                widths[parent] = min(width, widths.get(parent, width))
-            parent, name = os.path.split(parent)
-    return widths
+    return list(map(resolve_path, cells, paths, exact_files))
 
 
 def _is_file(path: str) -> bool:
@@ -89,18 +77,20 @@ def _is_file(path: str) -> bool:
 
 
 def _fold_entry_name(name: str) -> str:
-    return PADDED_NUMBER.sub(r"\1\3", fold_name(name))
+    """A fraction keeps its trailing zeros, because the cell 3.10 does not stand for 3.1."""
+    return FRACTION.sub(r"\1.\2\3\4", PADDED_NUMBER.sub(r"\1\3", fold_name(name)))
 
 
 def _index_directory(directory: str) -> dict[str, list[str]]:
-    """Return the entries' paths by folded name, and those of images also by folded stem."""
+    """Return the entries' paths by each folded name that a table may have for them."""
     entries = defaultdict(list)
     with suppress(OSError, ValueError):
         for name in sorted(os.listdir(directory or ".")):  # noqa: PTH208
-            path = os.path.join(directory, name)  # noqa: PTH118
-            entries[_fold_entry_name(name)].append(path)
+            keys = {_fold_entry_name(name)}
             if name.lower().endswith(IMAGE_SUFFIXES):
-                entries[_fold_entry_name(name.rpartition(".")[0])].append(path)
+                keys.add(_fold_entry_name(name.rpartition(".")[0]))
+            for key in keys | {FRACTION.sub(r"\1.\2\4", each) for each in keys}:
+                entries[key].append(os.path.join(directory, name))  # noqa: PTH118
     return entries
 
 

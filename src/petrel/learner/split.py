@@ -20,7 +20,7 @@ from petrel.client.images.files import ImageError
 from petrel.files.atomic_writes import replace_atomically
 from petrel.learner.cache import Keys, compute_key, list_cached_paths
 from petrel.learner.labels import LabelTable
-from petrel.learner.private_paths import PADDED_NUMBER
+from petrel.learner.private_paths import PADDED_NUMBER, join_paths
 from petrel.learner.recipe import MIN_LABEL_COUNT
 from petrel.learner.validation import select_validation_rows
 
@@ -58,7 +58,8 @@ class SplitRecord:
                 "validation_images": image_keys[is_readable & was_selected],
                 "readable_paths": _hash_paths(list_cached_paths(released_cache)),
             }
-        path_keys = np.column_stack([_hash_paths(table.paths), _hash_paths(table.listed_paths)])
+        listed_paths = join_paths(table.directory, table.path_cells)
+        path_keys = np.column_stack([_hash_paths(table.paths), _hash_paths(listed_paths)])
         was_readable = np.isin(path_keys, known["readable_paths"]).any(axis=1)
         _check_lost_rows(table, ~is_readable & was_readable)
         was_trained = np.isin(image_keys, known["training_images"])
