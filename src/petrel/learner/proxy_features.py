@@ -23,9 +23,16 @@ from petrel.protocol.label_types import MULTILABEL
 
 
 class ProxyFeatures:
-    """The projection depends on the public images alone. Raises ImageError if none is readable."""
+    """The projection depends on no private image. Raises ImageError if no image is readable."""
 
-    def __init__(self, proxy_set: ProxySet, images: ProxyImages, cache: OutputCache) -> None:
+    def __init__(
+        self,
+        proxy_set: ProxySet,
+        images: ProxyImages,
+        cache: OutputCache,
+        teacher_head: Matrix | None,
+    ) -> None:
+        """If most images are unreadable, the features can express `teacher_head` on embeddings."""
         self._proxy_set_id, self._index_sha256 = proxy_set.id, images.index_sha256
         self._images, self._cache, self.label_type = images, cache, proxy_set.label_type
         image_ids = proxy_set.image_ids
@@ -40,7 +47,9 @@ class ProxyFeatures:
         # With more images than components, a fit in every dimension would interpolate them.
         is_depleted = len(readable_ids) < min(COMPONENT_COUNT, len(image_ids))
         component_count = sample.shape[1] if is_depleted else COMPONENT_COUNT
-        self.projection = fit_projection(sample, component_count)
+        self._keeps_head = 2 * len(readable_ids) < len(image_ids)
+        kept_head = teacher_head if self._keeps_head else None
+        self.projection = fit_projection(sample, component_count, kept_head)
         self.features = self._load_values(readable_ids, self.projection.project_embeddings)
         """[readable image, feature]."""
         self.sample_features = self.features[rows].astype(np.float32)
@@ -54,10 +63,13 @@ class ProxyFeatures:
             raise ImageError(f"a proxy image has just changed: {outputs.error_messages[0]}")
         return outputs.values
 
-    def is_current(self, proxy_set: ProxySet) -> bool:
+    def is_current(self, proxy_set: ProxySet, teacher_head: Matrix | None) -> bool:
         """False too once an image has become readable, as after `petrel proxy-set fetch`."""
         if (proxy_set.id, self._images.index_sha256) != (self._proxy_set_id, self._index_sha256):
             return False
+        kept_head = teacher_head if self._keeps_head else None
+        if kept_head is not None and not self.projection.can_express_head(kept_head):
+            return False  # Another checkpoint has been loaded.
         image_ids = [proxy_set.image_ids[row] for row in np.flatnonzero(~self.is_readable)]
         files = self._images.list_files(image_ids)
         return not check_files(self._cache, files, len(image_ids)).is_readable.any()

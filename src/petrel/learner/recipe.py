@@ -66,21 +66,42 @@ class Projection:
         weights = self.axes.T @ head[:-1] / np.square(self.axes).sum(axis=0)[:, None]
         return np.vstack([weights, head[-1] + self.mean @ head[:-1]])
 
+    def can_express_head(self, head: Matrix) -> bool:
+        """Return whether `reduce_head` loses nothing of `head`."""
+        return not _find_missing_axes(self.axes, head).size
+
 
 def sample_rows(row_count: int) -> NDArray[np.int64]:
     sample_count = min(row_count, MAX_SAMPLE_COUNT)
     return np.sort(np.random.default_rng(0).choice(row_count, sample_count, replace=False))
 
 
-def fit_projection(embeddings: Matrix, component_count: int = COMPONENT_COUNT) -> Projection:
-    """The components' variances on `embeddings` add up to 1."""
+def fit_projection(
+    embeddings: Matrix, component_count: int = COMPONENT_COUNT, kept_head: Matrix | None = None
+) -> Projection:
+    """The components' variances on `embeddings` add up to 1.
+
+    Up to one more component per finding lets the features express `kept_head` on embeddings.
+    """
     mean = embeddings.mean(axis=0, dtype=np.float64).astype(np.float32)
     blocks = (embeddings[rows] - mean for rows in iterate_blocks(len(embeddings)))
     covariance = sum((block.T @ block).astype(np.float64) for block in blocks) / len(embeddings)
     indices = max(len(mean) - component_count, 0), len(mean) - 1
     variances, axes = eigh(covariance, subset_by_index=indices)
+    if kept_head is not None:
+        added_axes = _find_missing_axes(axes, kept_head)
+        axes = np.hstack([axes, added_axes])
+        variances = np.append(variances, (covariance @ added_axes * added_axes).sum(axis=0))
     scales = _compute_whitening_scales(variances.clip(0), WHITENING_FLOOR)
     return Projection(mean, (axes * scales).astype(np.float32))
+
+
+def _find_missing_axes(axes: Matrix, head: Matrix) -> Matrix:
+    """Return orthonormal columns that span what the orthogonal `axes` omit of `head`'s weights."""
+    weights, axes = np.nan_to_num(head[:-1]), axes / np.linalg.norm(axes, axis=0)
+    weights = weights / np.linalg.norm(weights, axis=0).clip(min=1e-12)
+    vectors, norms, _ = np.linalg.svd(weights - axes @ (axes.T @ weights), full_matrices=False)
+    return np.asarray(vectors[:, norms > 1e-3])
 
 
 def _compute_whitening_scales(variances: Matrix, floor: float) -> Matrix:

@@ -1,0 +1,60 @@
+# A head lost accuracy on a few hundred proxy images, and overfitted them
+
+**Found by** models that tested and wrote the [earlier fix](few-readable-images-replace-learnt-head.md).
+
+**Symptom.** With 800 of a site's images left, its AUROC fell from 0.928 to 0.889. With 200, the weights
+moved by half of their norm in 50 rounds of one teacher.
+
+**Causes.** The learnt head was reduced to the principal components of the remaining images. And each
+fit started from the previous one, so the stand-ins only delayed a fit of the few labels' noise.
+
+**Fix.**
+
+1. If most images are unreadable, the projection gets up to one more axis per finding, so it expresses
+   the teacher's head exactly. Loading a checkpoint that it cannot express rebuilds it.
+2. A checkpoint has each finding's residual variance from its last fit on many labels. With few labels,
+   the weights stay and only the level moves, until the residual variance has grown by the share that a
+   new fit would take from the noise (`teacher_fits.py`). From then on, the fits are as before.
+
+**Results.** `journal/experiments/unreadable_proxy_images.py` has 768 synthetic dimensions, a lasting
+error of 1 logit per label, and 20 rounds. The figures are mean AUROCs of three seeds. We ran no real images.
+
+| Teacher | Remaining images | At first | Before | Axes alone | Both | Marginal likelihood |
+|---|---|---|---|---|---|---|
+| Constant | 200 of 2,000 | 0.788 | 0.793 | 0.793 | 0.788 | 0.799 |
+| | 300 | 0.788 | 0.755 | 0.801 | 0.788 | 0.796 |
+| | 800 | 0.788 | 0.777 | 0.800 | 0.788 | 0.797 |
+| | 1,200 of 20,000 | 0.800 | 0.777 | 0.812 | 0.812 | 0.812 |
+| Constant; the images are readable, but their labels withheld | 200 | 0.788 | 0.733 | 0.733 | 0.788 | 0.788 |
+| | 300 | 0.788 | 0.721 | 0.721 | 0.788 | 0.788 |
+| | 800 | 0.788 | 0.765 | 0.765 | 0.788 | 0.788 |
+| | 1,200 of 20,000 | 0.800 | 0.765 | 0.765 | 0.765 | 0.765 |
+| Improves slightly | 200 | 0.778 | 0.787 | 0.787 | 0.778 | |
+| | 300 | 0.778 | 0.753 | 0.796 | 0.778 | |
+| | 800 | 0.778 | 0.777 | 0.798 | 0.798 | |
+| Improves from a wrong one | 300 | 0.474 | 0.751 | 0.723 | 0.722 | 0.672 |
+| | 800 | 0.474 | 0.777 | 0.777 | 0.777 | 0.742 |
+| The same; the other images were never readable | 300 | 0.475 | 0.748 | 0.748 | 0.748 | 0.709 |
+| | 800 | 0.469 | 0.777 | 0.777 | 0.777 | 0.755 |
+| Any of them | All 2,000 | | 0.788 | 0.788 | 0.788 | 0.788 |
+
+On the test's images, the weights had moved by 11%, 51%, 48% and 24% after 50 rounds on 40, 200, 300 and
+600 images. The tests now allow 1% on 300 and 700 images.
+
+**What failed.** The last column needs no stored variance: it scales the stand-ins' weight to maximize the
+residuals' marginal likelihood. It ended the drift, but a head that has once fitted the noise makes a real
+change look like noise, so it stopped following an improving teacher.
+
+**Rejected, not measured.** Fitting only the teacher's changes would miss one that coincides with the loss
+of the images, such as a retraction.
+
+**Cost.** A site with all images and most labels gets the same heads. The fit of 14 findings on one core
+took 75 to 87 ms before and 88 to 96 ms after with 20,000 images, and 2.6 to 3.4 s against 2.7 to 3.4 s
+with 1,000,000, in five alternating runs. With 300 images, a wrong head's axis is unlearnt more slowly,
+which cost 0.03 after 20 rounds. A kept head forgoes up to 0.02 that new fits gained in dimensions beyond
+the first 256 components.
+
+**Limits.** After a clear change of the teacher, or from 1,024 labels on, the head is as good as the
+remaining labels allow. A checkpoint of 0.5.0 has no variance until its next fit on many labels.
+
+**Tests.** `tests/learner/test_unreadable_proxy_images.py`.
