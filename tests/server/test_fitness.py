@@ -77,6 +77,7 @@ def test_loss_of_the_quorum_suspends_no_node(tmp_path):
         (5, 5, [SLOW_CPU], "replicated", 1),
         (5, 5, [FAULT, SLOW_CPU], "coded", 2),
         (3, 3, [SLOW_CPU], "coded", 1),
+        (3, 3, [SLOW_CPU, {"has_slow_disk": True}], "coded", 0),
         (3, 2, [SLOW_CPU], "coded", 0),
         (3, 3, [FAULT, SLOW_CPU], "coded", 1),
     ],

@@ -7,6 +7,7 @@ import pytest
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata.records import AwaitedRetries
+from petrel.metadata.rounds.schedule import RETRY_TIME
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.errors import ErrorCode, NotDurableError, StorageFullError
 from petrel.protocol.settings import MAX_DURATION_SECONDS
@@ -14,7 +15,7 @@ from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc.methods import NodeStatus
 from petrel.rpc.node_list import create_node_list
 from petrel.server.scheduling.monitor import ScheduleMonitor
-from petrel.server.upload import gateway
+from petrel.server.upload import gateway, lost_attempts
 from petrel.server.upload.messages import UploadActivity
 
 
@@ -70,6 +71,21 @@ async def test_awaited_retry_holds_the_close_until_its_receipt_or_the_death_of_t
 
     assert observation.upload_delay == timedelta(seconds=expected_seconds)
     assert (observation.oldest_body_at is None) == has_hung_disk
+
+
+async def test_orphan_in_a_stale_mirror_is_awaited_only_for_the_retry_time(monkeypatch):
+    monkeypatch.setattr(gateway.migrations, "is_current", lambda _: True)
+    monkeypatch.setattr(gateway, "time", clock := Mock())
+    for module in (gateway, lost_attempts):
+        monkeypatch.setattr(module, "get_newest_round", lambda _: Mock(number=3))
+    peers = Mock(node_index=0, statuses={})
+    instance = gateway.Gateway(peers, Mock(snapshot=Snapshot()), *(Mock() for _ in range(6)))
+    instance._list_live_attempts = lambda _: {"attempt-of-an-earlier-process": "a"}
+    retries = []
+    for now in (0, RETRY_TIME.total_seconds() - 1, RETRY_TIME.total_seconds() + 1):
+        clock.monotonic.return_value = now
+        retries.append((await instance.measure_activity()).awaited_retries)
+    assert retries == [AwaitedRetries(3, ["a"]), AwaitedRetries(3, ["a"]), None]
 
 
 def test_no_upload_is_finished_in_the_empty_mirror_of_a_starting_node():

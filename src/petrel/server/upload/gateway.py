@@ -122,6 +122,8 @@ class Gateway:
         """It tells this process's attempts from those of other tasks and of earlier processes."""
         self._lost_attempts = LostAttempts()
         self._has_loaded_retries = False
+        self._orphan_ids: set[str] = set()
+        """Each counts as lost once, although a mirror without etcd keeps listing it."""
         self._saved_weights = SavedWeights()
         self.is_stopping = False
         """The attempts that a stop ends must stay live, so that the close waits for their sites."""
@@ -193,7 +195,8 @@ class Gateway:
         self._has_loaded_retries = True
         round_number = get_newest_round(snapshot).number
         for attempt_id, site_name in self._list_live_attempts(snapshot).items():
-            if not attempt_id.startswith(self._id_prefix):
+            if not attempt_id.startswith(self._id_prefix) and attempt_id not in self._orphan_ids:
+                self._orphan_ids.add(attempt_id)
                 self._lost_attempts.record_loss(round_number, site_name, time.monotonic())
 
     async def _poll_writers(self) -> UploadActivity:

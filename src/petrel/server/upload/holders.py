@@ -30,9 +30,11 @@ def select_holders(
     timely = [status for status in healthy if not has_lagged(status.node_index)]
     holders = next((each for each in (timely, healthy) if len(each) >= copy_count), writable)
     max_size = MAX_SIZE_FACTOR * get_relative_size(holders)
-    for unfit in [status for status in holders if not status.is_fit]:
+    unfit_holders = [status for status in holders if not status.is_fit]
+    # If a receipt needs an unfit node anyway, all of them stay, and the fastest gives it.
+    for unfit in unfit_holders if len(holders) - len(unfit_holders) >= copy_count else []:
         others = [status for status in holders if status is not unfit]
-        if len(others) >= copy_count and get_relative_size(others) <= max_size:
+        if get_relative_size(others) <= max_size:
             holders = others
     return tuple(status.node_index for status in holders)
 
