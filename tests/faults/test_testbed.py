@@ -52,6 +52,14 @@ if os.fork() == 0:
     sys.stdin.readline()
     time.sleep(0.5)
 """
+MAPPING_SCRIPT = """
+import mmap, os, sys, threading, time
+with open(sys.stdin.readline().strip(), "rb") as file:
+    mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+for _ in range(5):
+    threading.Thread(target=time.sleep, args=[60]).start()
+os._exit(0)
+"""
 
 
 def start_script(script, prefix=()):
@@ -110,6 +118,24 @@ def test_disk_awaits_the_children_of_an_exited_process(tmp_path, monkeypatch, op
         operation(disk)
     parent.stdin.close()
     operation(disk)
+
+
+def test_power_cut_awaits_a_mapping_that_outlives_its_process(tmp_path):
+    """The sixth thread makes recent kernels resize the futex table, as at a start of etcd."""
+    disk = create_disk()
+    for _ in range(5):
+        (path := disk.data_directory / "file").write_bytes(b"unsynced")
+        start_script(MAPPING_SCRIPT).communicate(f"{path}\n")
+        disk.drop_unsynced_writes()
+        assert not disk.data_directory.exists()
+        disk.data_directory.mkdir()
+
+
+def test_disk_with_an_open_file_is_not_mounted_again(tmp_path, monkeypatch):
+    disk = create_disk()
+    monkeypatch.setattr("tests.faults.testbed.disk.EXIT_TIMEOUT_SECONDS", 0.1)
+    with (disk.data_directory / "file").open("wb"), pytest.raises(AssertionError, match="in use"):
+        disk.mount_again()
 
 
 def test_backup_restores_old_content(tmp_path):

@@ -5,11 +5,12 @@ import fcntl
 import os
 import shutil
 import struct
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 from tests.faults.testbed.commands import run_command
-from tests.faults.testbed.orphans import wait_until_orphans_exit
+from tests.faults.testbed.orphans import EXIT_TIMEOUT_SECONDS, wait_until_orphans_exit
 
 DISK_SIZE_BYTES = 2**32
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -41,8 +42,20 @@ class Disk:
         run_command("mount", "-o", options, self._image_path, self._mount_point)
 
     def _unmount(self):
+        """Return once the kernel has closed the file system and detached its loop device.
+
+        A mapped file can stay open after its process was reaped. The kernel keeps the address
+        space while it resizes the futex table for new threads, as in etcd's first 0.1 s.
+        """
         wait_until_orphans_exit()
-        run_command("umount", self._mount_point)
+        device = self._mount_point.stat().st_dev
+        sequence_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/diskseq")
+        sequence_number = sequence_path.read_text()
+        run_command("umount", "--lazy", self._mount_point)
+        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        while sequence_path.read_text() == sequence_number:
+            assert time.monotonic() < deadline, f"a file of {self._mount_point} is still in use"
+            time.sleep(0.002)
 
     def drop_unsynced_writes(self):
         """Recover the file system as after a power cut."""
