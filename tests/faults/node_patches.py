@@ -26,6 +26,7 @@ from petrel.server.publishing import closed_round
 from petrel.storage import disk
 from petrel.storage.blob_store import BlobStore
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY
+from tests.faults.testbed.sync_delays import install_sync_filter
 
 FAILED_WRITE_COUNT = 50
 SO_MAX_PACING_RATE = 47
@@ -41,6 +42,10 @@ def replace_attribute(owner, name, replacement):
 
 def skip_fsync():
     replace_attribute(os, "fdatasync", lambda descriptor: None)
+
+
+def intercept_syncs():
+    install_sync_filter()
 
 
 def ignore_idempotency_keys():

@@ -24,7 +24,10 @@ from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.network import build_namespace_prefix
 from tests.faults.testbed.node import kill_nodes
+from tests.faults.testbed.sync_delays import delay_syncs
 from tests.metadata.member_cluster import MemberCluster
+
+PATCH_NAME = "intercept_syncs"
 
 
 async def wait_for_readiness_text(run, node_index, expected):
@@ -62,7 +65,7 @@ def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
             await asyncio.sleep(20)  # The round's last writes end, so all later reads succeed.
         with ExitStack() as stack:
             if disk_fault != "error":
-                stack.enter_context(failed.tamper_with_syncs(f"delay_enter={disk_fault}"))
+                stack.enter_context(delay_syncs(failed.process.pid, int(disk_fault.rstrip("s"))))
             else:
                 failed.disk.stop_file_system()
             for action in () if is_idle else ("pause", "resume"):  # Only a write meets the fault.
@@ -86,7 +89,7 @@ def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
         await wait_until_ready(run.sender)
         await complete_round(run, 2)
 
-    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS, patch_name=PATCH_NAME)
     assert not report.violations, str(report)
 
 
@@ -95,13 +98,13 @@ def test_node_restarts_while_another_disk_is_slow(tmp_path):
     async def run_steps(run):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
-        with run.nodes[2].tamper_with_syncs("delay_enter=2500ms"):
+        with delay_syncs(run.nodes[2].process.pid, 2.5):
             kill_nodes(run.nodes[1:2])
             run.nodes[1].start()
             await wait_until_ready(run.sender, [0, 1])
         await complete_round(run, 2)
 
-    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS, patch_name=PATCH_NAME)
     assert not report.violations, str(report)
 
 
@@ -110,7 +113,7 @@ def test_status_blames_a_hung_disk_and_not_the_quorum(tmp_path):
     async def run_steps(run):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
-        with run.nodes[2].tamper_with_syncs("delay_enter=900s"):
+        with delay_syncs(run.nodes[2].process.pid, 900):
             await wait_for_readiness_text(run, 2, "cannot use its disk")
             status = await node_changes.run_command(run, "status")
         detail = status["nodes"][2]["detail"]
@@ -119,7 +122,7 @@ def test_status_blames_a_hung_disk_and_not_the_quorum(tmp_path):
         await wait_until_ready(run.sender)
         await complete_round(run, 2)
 
-    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS, patch_name=PATCH_NAME)
     assert not report.violations, str(report)
 
 

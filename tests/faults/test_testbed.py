@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import struct
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from tests.faults.testbed import network, orphans
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.node import compile_clock_library
+from tests.faults.testbed.sync_delays import delay_syncs
 from tests.faults.testbed.tracer import tamper_with_syncs
 
 pytestmark = pytest.mark.isolated
@@ -37,6 +39,13 @@ for _ in sys.stdin:
         print("synced", flush=True)
     except OSError as error:
         print(error.errno, flush=True)
+"""
+FILTER_SCRIPT = """
+import subprocess, sys
+from tests.faults.testbed.sync_delays import install_sync_filter
+install_sync_filter()
+for line in sys.stdin:
+    print(subprocess.run(line.split()).returncode, flush=True)
 """
 SPAWN_SCRIPT = """
 import subprocess, threading
@@ -154,6 +163,22 @@ def test_full_disk_refuses_writes(tmp_path):
     with disk.allocate_free_space(), pytest.raises(OSError, match="No space left"):
         (disk.data_directory / "file").write_bytes(bytes(8192))
     assert (disk.data_directory / "file").write_bytes(bytes(8192)) == 8192
+
+
+@pytest.mark.parametrize("command", ["sync /run", "sync --data /run"])
+def test_filter_delays_only_syncs_and_releases_them(tmp_path, command):
+    mount_runtime_directory()
+    process = start_script(FILTER_SCRIPT)
+    assert send_command(process, command) == "0"
+    with delay_syncs(process.pid, 0.5):
+        started_at = time.monotonic()
+        assert send_command(process, command) == "0"
+        assert time.monotonic() - started_at >= 0.5
+    with delay_syncs(process.pid, 900):
+        assert send_command(process, "true") == "0"
+        print(command, file=process.stdin, flush=True)
+        assert not select.select([process.stdout], [], [], 1)[0]
+    assert process.stdout.readline() == "0\n"
 
 
 def test_syncs_are_delayed_or_fail(tmp_path):
