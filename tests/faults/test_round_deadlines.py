@@ -29,7 +29,7 @@ SETTINGS = {
     "aggregation.shard_cell_count": 300,
 }
 SLOW_PIPELINE = """
-import asyncio, pathlib, sys
+import asyncio, pathlib, sys, time
 if "node" in sys.orig_argv:
     from petrel.server.upload.pipeline import Pipeline
     def delay_method(name):
@@ -41,6 +41,15 @@ if "node" in sys.orig_argv:
         setattr(Pipeline, name, call_later)
     delay_method("add_chunk")
     delay_method("finish_body")
+
+    from petrel.server.scheduling.scheduler import Scheduler
+    advance_schedule = Scheduler.advance_schedule
+    step_log = pathlib.Path(__file__).with_name("step-times").open("a")
+    async def record_step(scheduler):
+        step_log.write(f"{time.time()} ")
+        step_log.flush()
+        await advance_schedule(scheduler)
+    Scheduler.advance_schedule = record_step
 """
 
 
@@ -115,6 +124,20 @@ class FaultyCluster(LocalCluster):
             time.sleep(0.05)
         return (report.closed_at - self.deadline).total_seconds()
 
+    def check_close(self, min_seconds, max_seconds):
+        """Require a close after `min_seconds`, by the first step after `max_seconds` at the latest.
+
+        Both count from the original deadline. The scheduler's closing step screens the uploads,
+        so its duration depends on the machine's load.
+        """
+        close_seconds = self.wait_for_close()
+        assert close_seconds >= min_seconds
+        step_times = (self.directory / "step-times").read_text().split()
+        step_seconds = (float(each) - self.deadline.timestamp() for each in step_times)
+        earlier_steps = [each for each in step_seconds if each < close_seconds]
+        assert earlier_steps, "no step of the scheduler was recorded"
+        assert len([each for each in earlier_steps if each >= max_seconds]) <= 1
+
 
 def encode_body(predictions):
     stream = io.BytesIO()
@@ -178,7 +201,7 @@ def test_bad_sites_neither_close_a_round_nor_hold_it_open(tmp_path, kind):
 
         cluster.begin_round(honest_count=64)
         cluster.upload_sites(range(170, 200), FAULTY_PREDICTIONS[kind])
-        assert 0 <= cluster.wait_for_close() < 2
+        cluster.check_close(0, 2)
 
 
 def test_round_closes_once_no_site_is_missing_whatever_screening_finds(shared_cluster):
@@ -212,9 +235,11 @@ def test_coordinator_clock_moves_no_deadline(cluster, offset_seconds, is_node_do
     cluster.sleep_until(-2)
     cluster.upload_body(MIN_UPLOADS, BODY)
     assert 0 <= cluster.wait_for_close() < WINDOW_SECONDS
+    requested_at, tolerance = datetime.now(UTC), timedelta(seconds=2)
     current = cluster.operator.get_current_round()
-    assert abs(current.opens_at - datetime.now(UTC)) < timedelta(seconds=2)
-    assert abs(current.server_time - datetime.now(UTC)) < timedelta(seconds=2)
+    assert requested_at - tolerance < current.server_time < datetime.now(UTC) + tolerance
+    assert current.opens_at == cluster.operator.get_round(cluster.number).closed_at
+    assert current.opens_at < requested_at + tolerance
 
 
 @pytest.mark.parametrize("offset_seconds", [3600, -3600])
@@ -265,14 +290,14 @@ def test_body_that_arrived_by_the_deadline_is_committed_however_long_that_takes(
     cluster.delay_pipeline("finish_body", WINDOW_SECONDS + 3)
     cluster.sleep_until(-1)
     cluster.upload_body(MIN_UPLOADS, BODY)
-    assert cluster.wait_for_close() < WINDOW_SECONDS + 5
+    cluster.check_close(0, WINDOW_SECONDS + 5)
 
 
 def test_upload_that_the_cluster_slows_down_gets_more_time(cluster):
     cluster.delay_pipeline("add_chunk", 1)
     cluster.sleep_until(-2)
     cluster.upload_body(MIN_UPLOADS, iterate_slowly(BODY, 5, 1))
-    assert 2 < cluster.wait_for_close() < WINDOW_SECONDS
+    cluster.check_close(2, WINDOW_SECONDS)
 
 
 @pytest.mark.parametrize(
@@ -284,6 +309,6 @@ def test_endless_upload_extends_the_deadline_by_a_window_only_if_the_node_is_slo
     cluster.delay_pipeline("add_chunk", delay_seconds)
     with ThreadPoolExecutor(1) as executor:
         upload = executor.submit(cluster.upload_body, MIN_UPLOADS, iterate_slowly(BODY, 40, 0.5))
-        assert 0 <= cluster.wait_for_close() - max_extension_seconds < 2
+        cluster.check_close(max_extension_seconds, max_extension_seconds + 2)
         with pytest.raises(ProblemError, match="closed"):
             upload.result()
