@@ -38,7 +38,7 @@ The load average was 60 to 290 on 32 cores, which makes races far more likely th
 |---|---|---|
 | `test_several_tasks.py`: a node change did not complete in 120 s | **A defect of the product.** A node verified the blobs of all tasks against one snapshot. Once the first task took longer than a round, the next one's archive page had been replaced and deleted. The pass began again, 18 times on three nodes | Each task is verified against a current snapshot |
 | The same run reported two losses of stored data | **A defect of the product.** A read raced the deletion of a superseded blob. A report invalidates the node's confirmation, and two tests assert that there is none | A deleted blob is no loss |
-| `test_failed_disks.py`: `declare-lost` timed out once | Not reproduced. No sync runs on the event loop after the start. But the command had 3 s to connect, and the slowest of 1,342 calls in that scenario took 2.1 s | The connection may take the whole 10 s of the call. This cause is likely, not proven |
+| `test_failed_disks.py`: `declare-lost` timed out once | Not reproduced. No sync runs on the event loop after the start. But the command had 3 s to connect, and the slowest of 1,342 calls in that scenario took 2.1 s | The connection may take the whole 10 s of the call. That guess was wrong: [the timeout recurred](intermittent-tests.md) |
 | `test_overload.py`: `NoSuchProcess` | The benchmark kept its first list of workers. A node replaces a worker that is silent for 5 s, which is the likely cause | It lists them again |
 | `test_node_changes.py`: a node that died while it joined could not be removed | The test ended its hold on etcd's requests only after the kill. A peer asked to remove the dead learner 130 ms after the kill, and was held for ever | The hold ends before the kill. The joining node stays held |
 | The 500 rounds exceeded 1,800 s | They take 579 s in CI. Every kind of request was slow, and the run ended in its final reads | None |

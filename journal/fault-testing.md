@@ -21,7 +21,7 @@ server code. [docs/promises.md](../docs/promises.md) describes it as it is.
 | Clean-up | One set of network, mount and process namespaces per test | Clean-up handlers do not run after SIGKILL |
 | Partitions | `ip rule ... blackhole` in a routing namespace | A proxy sees only connections, and needs other addresses than production |
 | Lost unsynced writes | ext4 on a loop device, shut down without a journal flush | SIGKILL keeps the page cache. A preloaded library misses etcd, which makes system calls directly |
-| Slow or failing syncs | `strace --inject` | A frozen file system leaves unkillable processes if the test dies. The cost: tracing slows the node's other system calls too |
+| Slow or failing syncs | `strace --inject` | A frozen file system leaves unkillable processes if the test dies. The cost: tracing slows the node's other system calls too, so tests that need the slow node's answers use [a seccomp filter](intermittent-tests.md) |
 | Clock jumps | A small preloaded library | The real clock is shared with the clients. etcd's wall clock is not moved |
 | A lost reply to a commit | Both dropped packets and a patched etcd client | Dropped packets alone also block the reads that precede a transaction, so they hit only those in flight |
 

@@ -1,4 +1,6 @@
-# Five intermittent tests without a proven cause
+# Intermittent tests
+
+## Five without a proven cause
 
 Each had failed or warned once. They ran again on 4 cores of a machine with a load average of up to 90.
 One repetition found [a defect of readiness](bugs/idle-node-with-failed-disk-is-ready.md), and a wait
@@ -18,12 +20,62 @@ A search for other sources of chance found none. Hypothesis and Schemathesis are
 unseeded noise outside the fault suite is that of the agents' recording learner, on purpose. The tests
 with the default hourly period that were read stay in round 1, whose window begins at once.
 
-## Three open failures on 0d6a0e6b
+## Three failures on 0d6a0e6b
 
-One full run had these. Each passed in the previous full run, on c7e184a7, and in three repeats, which shows no fix. The tests are unchanged.
+One full run on a loaded machine had these. A model then forced each, and all three were defects of the tests.
+The failed run recorded too little to prove that it had the same causes, but its symptoms match.
 
-| Test | Failure | What is known |
+### `umount` found a disk busy
+
+In `test_promises_hold_under_faults[3-coded-0]`, a node was killed 70 ms after it had started etcd. A new thread can make
+the kernel resize the process's futex table, and the kernel keeps the address space until that has ended, even after the
+process was reaped. So etcd's mapped database stayed open, although no process held it. Measured on Linux 7.3, with an
+`umount` right after the reaping:
+
+| Process | Busy |
+|---|---|
+| etcd, killed after 20 to 70 ms | 50 of 50, for 14 to 225 ms |
+| etcd, killed after 10, 200 or 400 ms | 0 of 30 |
+| Python with a mapped file, killed after starting 5 or 9 threads | 30 of 30, for up to 1.6 s |
+| The same with 4 threads, with no mapping, with a pause of 0.3 s, or with `PR_FUTEX_HASH` set to the global table | 0 of 15 each |
+
+The guesses of an unlisted child, a zombie's threads, an inherited descriptor and the `O_DIRECT` probe were not needed.
+The testbed now unmounts lazily, and waits until the loop device is detached. A file that stays open still fails the
+test. `test_power_cut_awaits_a_mapping_that_outlives_its_process` failed without the change. The other tests that
+unmount already did so lazily, and never mount again.
+
+### `declare-lost` timed out on the node with 12 s syncs
+
+The guess was a sync on that node's event loop. It was wrong: in four instrumented runs, the loop synced only while the
+node started, and the slowest of 646 calls took 1.9 s. The cause is the injector. strace stops every thread at every system
+call, so the node runs only as fast as strace gets a core. With the injector at the lowest priority beside two busy loops:
+
+| Injector | `declare-lost` | Status timeout at node 0, as in the failed run |
 |---|---|---|
-| `test_promises_hold_under_faults[3-coded-0]` | `umount` found the disk busy | The node was killed 70 ms after it had started etcd, and no orphan was left. The holder is unknown. List it at the next failure |
-| `test_node_with_a_failed_disk_counts_as_silent[12s-idle-restart]` | `declare-lost` on the node with 12 s syncs timed out after 10 s | An earlier release had the same failure. The command waits for every node's status before its first check, and the restarted node also found the healthy one silent then |
-| `test_bad_sites_neither_close_a_round_nor_hold_it_open[random]` | The close came 2.7 s after the deadline; the limit is 2 s | The screening's time was not recorded |
+| strace | 3 of 3 timed out | Yes |
+| A seccomp filter, and a strace that injects nothing | 3 of 3 timed out | Yes |
+| The seccomp filter alone | 3 of 3 answered | No |
+
+The three tests of `test_failed_disks.py` that need a slow node's answers now use the filter, with the same delays, steps
+and assertions. It stops only syncs. Two alternatives were rejected by reading: strace's `--seccomp-bpf` cannot attach to
+a running process, and a preloaded library misses etcd. Checking the disk before asking for the statuses would save at
+most their timeout of 2 s, so the product is unchanged. The fault matrix, `test_hung_disks.py` and the tests that trace
+only etcd keep strace. None of them failed in this way, but a starved tracer would slow their nodes too.
+
+### A round closed 2.7 s after its deadline
+
+In two runs of `test_bad_sites_neither_close_a_round_nor_hold_it_open[random]`, the scheduler's closing step began 0.3 s
+after the deadline. It then [screened one finding](bugs/close-empties-teacher.md) for 0.04 and 0.08 s, before it read the
+time of the close. The limit of 2 s included that computation, and so measured speed.
+
+The test now records when each step begins, and allows no step that begins after the same 2 s to leave the round open.
+
+| Injection | Previous assertion | Current assertion |
+|---|---|---|
+| The screening takes 2.4 s longer | The close is 2.8 s late, so it would fail | Passes |
+| The rule waits 2.3 s instead of 0.25 s | Would fail | Fails |
+
+It no longer bounds the closing step's duration, or a pause before it. `test_coordinator_clock_moves_no_deadline` still
+bounds both, at 8 s. Three more tests of that file had margins of a few seconds, and use the same check. One compared the
+server's times with the end of several requests, and now brackets them. A stall of over 2 s is an outage, which rightly
+moves the deadline, so it would still fail these tests.
