@@ -69,8 +69,8 @@ def agent(
     working directory. A restarted agent continues where it stopped. After a retraction, it returns
     to the last checkpoint that was not trained on a retracted version.
 
-    Exit status with --rounds: 0, or 1 if the learner or the disk kept failing, or the token is
-    refused.
+    Exit status with --rounds: 0, or 1 if the learner or the disk kept failing, the token is
+    refused, the site has departed, or its task is closed.
     """
     if (learner_name is None) == (model_options.model_name is None):
         raise click.UsageError("expected either --model MODEL or MODULE:CLASS")

@@ -130,7 +130,8 @@ def dismiss_fork(client: OperatorClient) -> Output:
     """End the alert about a fork, if no data directory was restored from a copy.
 
     That is the case if a retired key has leaked and forged a manifest, or if an earlier release
-    left a rotation unfinished. What a current key has signed cannot be dismissed.
+    left a rotation unfinished. What a current key has signed cannot be dismissed, nor can a lost
+    task that the witness has found.
     """
     client.dismiss_fork()
     return None, "Dismissed."

@@ -94,8 +94,8 @@ def pass_model_options(command: Command) -> Command:
         "output_names",
         multiple=True,
         metavar="NAME",
-        help="With --predict-only: the name of each output, in order.  [default: id2label in "
-        "the model's config.json]",
+        help="With --predict-only: the name of each output, in order.  [default: id2label or "
+        "label_names in the model's config.json]",
     )
     @click.option(
         "--activation",
