@@ -118,3 +118,31 @@ def test_endpoint_that_is_retired_during_a_call_gets_the_token_no_more(tmp_path,
             ManifestWaiter(transport, 1, bool, bool, lambda: None).wait_for_manifest(120)
 
     assert urls == [OLD, NEW, NEW, NEW]
+
+
+@pytest.mark.parametrize("call", ["request", "wait"])
+@pytest.mark.parametrize(
+    "error",
+    [TransportError("refused"), ProblemError(ErrorCode.UNAVAILABLE, "it is removed", 503, {})],
+    ids=["stopped", "removed"],
+)
+def test_idle_client_uses_the_list_that_another_task_has_stored(
+    create_transport, tmp_path, monkeypatch, error, call
+):
+    state = StateDirectory(tmp_path, task="chest")
+    idle_transport = Transport(CREDENTIALS, state=state, task="chest")
+    create_transport().announce_list(replace(MOVED, retired_endpoints=[OLD, RELAY]), KEYS)
+    urls = []
+
+    def open_response(endpoint, method, path, **options):
+        urls.append(endpoint.url)
+        raise ProblemError(ErrorCode.FORBIDDEN, "reached", 403, {}) if urls[-1] == NEW else error
+
+    monkeypatch.setattr(Endpoint, "open_response", open_response)
+    with pytest.raises(ProblemError, match="reached"):
+        if call == "request":
+            idle_transport.send_request("GET", "/v1/site", retry_seconds=0)
+        else:
+            ManifestWaiter(idle_transport, 1, bool, bool, lambda: None).wait_for_manifest(10)
+
+    assert list_urls(idle_transport) == [NEW]

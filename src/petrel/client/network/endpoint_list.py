@@ -89,6 +89,14 @@ class EndpointStore:
         except StateError as error:
             logger.warning("Cannot remember the cluster's new endpoints: %s", error)
 
+    def reload_list(self) -> bool:
+        """Return whether another client of the state directory has stored a newer list."""
+        stored = self._read_list()
+        if stored is None or stored.version <= self.version:
+            return False
+        self.endpoint_list, self.regions = stored, stored.regions or None
+        return True
+
     def read_newest_document(self) -> bytes | None:
         """Return the newest manifest seen of the list's cluster. Raises StateError."""
         known = self.endpoint_list

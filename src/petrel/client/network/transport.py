@@ -355,6 +355,8 @@ class Transport:
         for delayed_endpoint in delayed_endpoints:
             delayed_endpoint.retry_at = time.monotonic() + delay * random.uniform(1, 1.25)
         endpoint.failure_count += 1
+        if self.endpoint_store.reload_list():
+            self._update_endpoints()
         self.demote_endpoint(endpoint)
         if isinstance(error, ProblemError):
             self.follow_endpoint_list(endpoint)
