@@ -237,3 +237,42 @@ def test_witness_reveals_a_lost_receipt(store, network):  # noqa: F811
 
     upload_count = network.operator.get_round(lost.round).upload_count
     assert upload_count == 8 or network.operator.get_status().fork
+
+
+@pytest.mark.parametrize("has_lost_keys", [True, False], ids=["current", "old"])
+def test_witness_proves_a_retraction_between_two_lost_rotations(store, network, has_lost_keys):  # noqa: F811
+    """The witness has only the third key, and the second has signed its manifest.
+
+    `has_lost_keys` is whether the cluster directory has them at the acknowledgement.
+    """
+    cluster, name = network.cluster, f"{network.operator.get_status().cluster_id}/default"
+    bucket, secrets_path = Bucket(f"s3://{BUCKET}/witness"), cluster.get_node_directory(0)
+    secrets_path /= "secrets.toml"
+
+    def read_copy(suffix):
+        return json.loads(bucket.read_object(f"{name}{suffix}")[0])
+
+    network.publish_round()
+    network.publish_round()
+    copy_disks(cluster)
+    first_secrets = secrets_path.read_bytes()
+    run_operator_command(network, "cluster", "rotate-keys", cluster.directory)
+    network.publish_round()
+    run_operator_command(network, "teacher", "retract", 2, "--reason", "poisoned", "--yes")
+    run_operator_command(network, "cluster", "rotate-keys", cluster.directory)
+    lost_key = network.operator.list_key_generations()[-1].signing_key.public_key
+    wait_for_manifest(store, network, "default")
+    wait_until(lambda: read_copy(".json")["version"] == 4)
+    wait_until(lambda: read_copy(".key.json")["public_key"] == lost_key)
+    cluster.kill_node(0)
+    newest_secrets = secrets_path.read_bytes()
+    secrets_path.write_bytes(first_secrets)
+
+    roll_back_disks(cluster)
+
+    wait_until(lambda: (fork := network.operator.get_status().fork) and fork.seen_version == 4, 60)
+    if has_lost_keys:
+        secrets_path.write_bytes(newest_secrets)
+    run_operator_command(network, "teacher", "acknowledge-fork", "--yes")
+    assert "retracted version 2" in network.operator.get_status().pause.reason
+    assert read_copy(".json")["version"] == 4

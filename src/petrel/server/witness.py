@@ -13,10 +13,11 @@ import msgspec
 import structlog
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata.cluster.task_views import list_task_names
 from petrel.metadata.records import FORK, KEYS
 from petrel.metadata.recovery.fork_evidence import record_evidence
-from petrel.metadata.recovery.forks import declare_fork
+from petrel.metadata.recovery.forks import declare_fork, record_lost_document
 from petrel.metadata.recovery.high_water_marks import get_clock_number, get_last_lost_round
 from petrel.metadata.teachers.publication import get_latest_teacher, get_latest_version
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
@@ -197,10 +198,21 @@ class Witness:
         except ApiError as error:
             if error.code is not ErrorCode.INVALID_SIGNATURE:
                 raise
-            # No known key signed the copy, so the operator decides whether the fork is real.
-            now = await self._handlers.fetch_fork_time()
-            await self._store.run_transaction(declare_fork, REPORTER, now)
-            # A proven fork skips round numbers, which can retire the key that proved it.
+            manifest = msgspec.json.decode(content, type=Manifest)
+            evidence = Fork(manifest, REPORTER, await self._handlers.fetch_fork_time())
+            await self._store.run_transaction(self._record_unverified_copy, evidence)
             fork = self._store.snapshot.get(FORK)
             return fork is not None and fork.seen_version > 0
         return seen.is_lost and seen.version > get_latest_version(self._store.snapshot)
+
+    def _record_unverified_copy(self, transaction: Transaction, evidence: Fork) -> None:
+        """Record a manifest that no known key has signed. Idempotent.
+
+        It is proof if keys were lost, since the witness has only the newest of them. Otherwise the
+        operator decides whether the fork is real.
+        """
+        if (recorded := transaction.get(FORK)) and recorded.lost_key:
+            generations = transaction.get(KEYS)
+            record_lost_document(transaction, evidence, generations, self._handlers.rule, [])
+        else:
+            declare_fork(transaction, REPORTER, evidence.detected_at)
