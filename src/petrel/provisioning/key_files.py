@@ -10,6 +10,7 @@ from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
 from petrel.files.directories import sync_directory
 from petrel.protocol.operator.access import KeyGeneration, KeyStaging
+from petrel.protocol.operator.tasks import TaskDetails
 from petrel.protocol.tasks import DEFAULT_TASK, format_task_option
 from petrel.provisioning.cluster_directory import list_node_paths, read_authorities
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, NodeSecrets, read_secrets
@@ -53,7 +54,7 @@ def rotate_keys(
 ) -> tuple[KeyGeneration, datetime | None]:
     """Return the generation of the next round, and its time if an unfinished run generated it.
 
-    `client` is that of the default task. The other open tasks follow, each from its next round.
+    `client` is that of the default task. The other tasks follow, each from its next round.
     Such a run is continued only at once, or with `should_continue`. The caller holds the
     directory's lock. Raises ConfigError if a finished rotation is pending, whose keys cannot be
     replaced because they already encrypt records.
@@ -66,11 +67,12 @@ def rotate_keys(
         is_recent = datetime.now(UTC) - unfinished.generated_at < MAX_UNFINISHED_AGE
         if not is_recent or unfinished.round_number != client.get_current_round().round:
             unfinished = None
-    other_tasks = [task.name for task in client.list_tasks()[1:] if task.closed_at is None]
+    # A closed task with a fork gets the newest keys at its acknowledgement, and delays no rotation.
+    other_tasks = [t for t in client.list_tasks()[1:] if not (t.closed_at and t.has_fork)]
     try:
         unfinished_key = unfinished.public_key if unfinished else None
-        for task in other_tasks:
-            with client.connect_to_task(task) as task_client:
+        for name in (task.name for task in other_tasks if task.closed_at is None):
+            with client.connect_to_task(name) as task_client:
                 _find_next_round(task_client, unfinished_key)
         if next_round := _find_next_round(client, unfinished_key):
             pair = _prepare_rotation(cluster_path, client, unfinished_key, next_round - 1)
@@ -78,7 +80,7 @@ def rotate_keys(
             pair = _find_pair(cluster_path, client.list_key_generations()[-1])
         generation = _commit_generation(cluster_path, client, pair)
         for task in other_tasks:
-            with client.connect_to_task(task) as task_client:
+            with client.connect_to_task(task.name) as task_client:
                 _commit_generation(cluster_path, task_client, pair)
         (cluster_path / UNFINISHED_ROTATION_FILE).unlink()
         sync_directory(cluster_path)
@@ -104,6 +106,13 @@ def _prepare_rotation(
 
 def _commit_generation(cluster_path: Path, client: OperatorClient, pair: KeyPair) -> KeyGeneration:
     """Make the task of `client` use `pair` from its next round, unless it has it. Idempotent."""
+    task = _get_task(client)
+    if task.closed_at and any(
+        key.first_round > task.round and key.public_key != pair.public_key
+        for key in task.successor_keys
+    ):
+        # This round never closes, and has no uploads. The next one applies the pending rotation.
+        client.abandon_round(task.round)
     while next_round := _find_next_round(client, pair.public_key):
         generation = endorse_generation(cluster_path, pair, next_round, client.task)
         try:
@@ -114,6 +123,10 @@ def _commit_generation(cluster_path: Path, client: OperatorClient, pair: KeyPair
         else:
             return generation
     return client.list_key_generations()[-1]
+
+
+def _get_task(client: OperatorClient) -> TaskDetails:
+    return next(task for task in client.list_tasks() if task.name == client.task)
 
 
 def _find_next_round(client: OperatorClient, unfinished_key: str | None) -> int | None:
@@ -205,9 +218,8 @@ def _find_pair(cluster_path: Path, generation: KeyGeneration) -> KeyPair:
 
 
 def commit_staged_pair(cluster_path: Path, client: OperatorClient) -> None:
-    """Continue a rotation that a lost history may have begun, unless the task is closed."""
-    [task] = (each for each in client.list_tasks() if each.name == client.task)
+    """Continue a rotation that a lost history may have begun."""
     rotations = read_newest_secrets(cluster_path).rotations
-    used_keys = {key.public_key for key in task.successor_keys}
-    if rotations and rotations[-1].public_key not in used_keys and task.closed_at is None:
+    used_keys = {key.public_key for key in _get_task(client).successor_keys}
+    if rotations and rotations[-1].public_key not in used_keys:
         _commit_generation(cluster_path, client, prepare_next_pair(cluster_path, client))

@@ -99,10 +99,11 @@ class ClusterKeys:
     def sign_replacement(self, manifest: Manifest) -> Manifest:
         """Sign the version that follows a retraction, which repeats an earlier round's number.
 
-        That round's key may be retired, so the newest round's signs.
+        The newest key signs, even before its first round: another task may have retired the open
+        round's key, and a closed or idle task opens no further round.
         """
         self.require_current_keys()
-        pair = select_generation(self._list_pairs(), get_newest_round(self._store.snapshot).number)
+        *_, pair = self._list_pairs().values()
         return sign_document(replace(manifest, task=self._store.task), pair.private_key)
 
     def require_current_keys(self) -> None:

@@ -33,21 +33,21 @@ def find_task_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
                 "Each task is recovered separately. Its status has the steps.",
                 [f"petrel status --task {task.name}"],
             )
-        elif not (task.has_newest_keys or task.needs_recovery or task.closed_at):
+        elif not (task.has_newest_keys or task.needs_recovery):
             yield ClusterProblem(
                 f"task_keys_{task.name}",
                 "warning",
                 f"The task {task.name} still uses retired keys",
-                ["A rotation of the keys was interrupted."],
+                ["A rotation of the keys was interrupted, or omitted the task."],
                 "Repeat the rotation.",
                 ["petrel cluster rotate-keys CLUSTER_DIRECTORY"],
             )
 
 
 def find_other_task_problems(snapshot: Snapshot, now: datetime) -> Iterator[ClusterProblem]:
-    """Name each other open task whose own status needs attention, as far as etcd shows that."""
+    """Name each other task whose own status needs attention, as far as etcd shows that."""
     for view in list_task_snapshots(snapshot):
-        if view.task == snapshot.task or is_task_closed(view):
+        if view.task == snapshot.task:
             continue
         if causes := list(_list_causes(view, now)):
             yield ClusterProblem(
@@ -62,14 +62,15 @@ def find_other_task_problems(snapshot: Snapshot, now: datetime) -> Iterator[Clus
 
 def _list_causes(snapshot: Snapshot, now: datetime) -> Iterator[tuple[Severity, str]]:
     """The most severe come first. `find_task_problems` covers a task that awaits its recovery."""
-    if alerts := list_alerts(snapshot):
+    is_closed = is_task_closed(snapshot)
+    if not is_closed and (alerts := list_alerts(snapshot)):
         version = min(alert.version for alert in alerts)
         yield "critical", f"Its teacher may be wrong since version {version}."
     if snapshot.get(records.UNCONFIRMED_FORK):
         yield "critical", "It may have lost versions."
-    if is_recovery_unconfirmed(snapshot):
-        return
     round_, backlog = get_newest_round(snapshot), list_backlog(snapshot)
+    if is_recovery_unconfirmed(snapshot) or (is_closed and not backlog):
+        return
     if snapshot.get(records.PAUSE):
         yield "warning", "Its rounds are paused."
     elif backlog and now - (backlog[0].closed_at or now) > MAX_PUBLICATION_DELAY:
