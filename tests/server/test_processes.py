@@ -8,9 +8,10 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from itertools import chain
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -21,6 +22,7 @@ from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.compute_pool import FIRST_TIMEOUT_SECONDS, ComputePool
 from petrel.server.processes.launcher import ForkingLauncher, serve_channel
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
+from tests.metadata.simulated_etcd import VirtualTimeLoop
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 
@@ -377,3 +379,38 @@ def test_stopped_worker_and_launcher_end_with_their_node():
         node.kill()
     for process in processes:
         wait_for_exit(process.pid)
+
+
+@pytest.mark.parametrize(
+    ("lifetimes", "expected"),
+    [([0, 0], True), ([0, 2], False), ([0, None], False)],
+    ids=["all crash", "one works for 2 s", "one is starved"],
+)
+def test_crash_loop_needs_every_worker_to_end_at_once(lifetimes, expected):
+    """A worker whose lifetime is None is killed for its silence."""
+
+    def create_worker(lifetime_seconds):
+        async def start_worker(name):
+            connection, worker_connection = socket.socketpair()
+            if lifetime_seconds is None:
+                connections.callback(worker_connection.close)
+            else:
+                asyncio.get_running_loop().call_later(lifetime_seconds, worker_connection.close)
+            return 0, connection
+
+        return supervisor.WorkerProcess(Mock(start_worker=start_worker), "test", id)
+
+    async def collect_verdicts():
+        workers, verdicts = list(map(create_worker, lifetimes)), []
+        running = asyncio.gather(*(worker.run() for worker in workers))
+        for _ in range(300):
+            await asyncio.sleep(0.5)
+            verdicts.append(supervisor.describe_crash_loop(workers, "test") is not None)
+        running.cancel()
+        await asyncio.wait([running])
+        return verdicts
+
+    with ExitStack() as connections, asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        verdicts = runner.run(collect_verdicts())
+    assert not verdicts[0]
+    assert any(verdicts) == verdicts[-1] == expected

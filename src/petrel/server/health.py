@@ -63,6 +63,7 @@ class NodeHealth:
         fragments: LocalFragments,
         hung_disk: HungDiskMonitor,
         describe_step_failure: Callable[[], str | None],
+        describe_byte_worker_failure: Callable[[], str | None],
         data_path: Path,
         get_peer_certificate_expiry: Callable[[], datetime],
         get_membership: Callable[[], Membership],
@@ -82,6 +83,7 @@ class NodeHealth:
         self._fragments = fragments
         self.hung_disk = hung_disk
         self._describe_step_failure = describe_step_failure
+        self._describe_byte_worker_failure = describe_byte_worker_failure
         self._data_path = data_path
         self._get_peer_certificate_expiry = get_peer_certificate_expiry
         if reason := self._describe_expired_certificate():
@@ -126,6 +128,8 @@ class NodeHealth:
             return f"{FULL_DISK_REASON} {reason}" if self.is_disk_full else reason
         if self._supervisor.has_failed_disk:  # Reads succeed for as long as nothing is written.
             return self._supervisor.get_status().format_message()
+        if reason := self._describe_byte_worker_failure():
+            return reason
         if not migrations.is_current(self._store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."
         if self._blob_reconciler.stored_version >= get_latest_version(self._store.snapshot):
@@ -203,6 +207,7 @@ class NodeHealth:
         is_round_active = self.get_status_interval_seconds() < IDLE_STATUS_INTERVAL_SECONDS
         self.fitness.update_state(self._has_caught_up, is_round_active)
         voters = self._peers.registry.node_list.voters
+        storage_fault = self._fragments.storage_fault or self._describe_byte_worker_failure()
         return NodeStatus(
             self._peers.node_index,
             self._get_outage_reason() is None,
@@ -212,7 +217,7 @@ class NodeHealth:
             self.is_diverged or find_branch_directory(self._data_path) is not None,
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
-            has_storage_fault=self._fragments.storage_fault is not None or self.hung_disk.is_hung,
+            has_storage_fault=storage_fault is not None or self.hung_disk.is_hung,
             has_hung_disk=self.hung_disk.is_hung,
             has_failed_step=self._describe_step_failure() is not None,
             has_slow_link=self.slow_link.is_slow,

@@ -21,7 +21,12 @@ from petrel.server.listener.acceptor import AcceptedSocket
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.launcher import Launcher
 from petrel.server.processes.remote import RemoteObject
-from petrel.server.processes.supervisor import WorkerHealth, WorkerProcess, answer_ping
+from petrel.server.processes.supervisor import (
+    WorkerHealth,
+    WorkerProcess,
+    answer_ping,
+    describe_crash_loop,
+)
 from petrel.server.upload.writer import AttemptWriter
 
 Result = TypeVar("Result")
@@ -55,6 +60,9 @@ class ByteWorkerPool:
         """Keep the workers alive until cancelled. Each one calls its own `create_services(...)`."""
         self._create_services = create_services
         await asyncio.gather(*(worker.run() for worker in self.workers))
+
+    def describe_failure(self) -> str | None:
+        return describe_crash_loop(self.workers, "byte")
 
     def set_view(self, view: NodeView) -> None:
         if view != self._view:

@@ -18,7 +18,7 @@ from petrel.server.processes.fair_slots import FairSlots
 from petrel.server.processes.job_buffer import free_job_buffer
 from petrel.server.processes.launcher import Launcher
 from petrel.server.processes.shared_memory import clear_value_cache
-from petrel.server.processes.supervisor import WorkerProcess
+from petrel.server.processes.supervisor import WorkerProcess, describe_crash_loop
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
@@ -45,6 +45,9 @@ class ComputePool:
         pool = copy(self)
         pool._task = task
         return pool
+
+    def describe_failure(self) -> str | None:
+        return describe_crash_loop(self._workers, "compute")
 
     async def run(self) -> None:
         """Keep the workers alive until cancelled."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -21,6 +21,9 @@ ANSWER_INTERVAL_SECONDS = 1.0
 MAX_UNANSWERED_INTERVAL_COUNT = 5
 EXIT_TIMEOUT_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 0.1
+CRASH_LOOP_LOSS_COUNT = 20
+MAX_CRASH_INTERVAL_SECONDS = 1.0
+"""It is below the timeout of a ping, so kills of a starved worker are never a crash loop."""
 
 logger = structlog.get_logger()
 
@@ -60,10 +63,19 @@ class WorkerProcess:
         self._on_start = on_start
         self._process_id: int | None = None
         self._has_started = asyncio.Event()
+        self._loss_count = 0
+        self._lost_at = -math.inf
 
     @property
     def is_running(self) -> bool:
         return self.channel is not None and not self.channel.is_closed
+
+    @property
+    def is_in_crash_loop(self) -> bool:
+        return self._loss_count >= CRASH_LOOP_LOSS_COUNT and self._has_recent_loss()
+
+    def _has_recent_loss(self) -> bool:
+        return asyncio.get_running_loop().time() < self._lost_at + MAX_CRASH_INTERVAL_SECONDS
 
     async def wait_for_channel(self) -> Channel:
         while self.channel is None or self.channel.is_closed:
@@ -84,6 +96,8 @@ class WorkerProcess:
                 reason = await self._run_process()
             except OSError as error:
                 reason = f"it cannot start: {error}"
+            self._loss_count = self._loss_count + 1 if self._has_recent_loss() else 1
+            self._lost_at = asyncio.get_running_loop().time()
             logger.warning("worker process lost", name=self._name, reason=reason)
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
@@ -124,6 +138,13 @@ class WorkerProcess:
             await self._on_start(channel)
         self.channel = channel
         self._has_started.set()
+
+
+def describe_crash_loop(workers: Sequence[WorkerProcess], kind: str) -> str | None:
+    """Return None unless all `workers` are in a crash loop, because one can do a pool's work."""
+    if not all(worker.is_in_crash_loop for worker in workers):
+        return None
+    return f"Its {kind} workers keep ending, or cannot start; see `worker process lost` in its log."
 
 
 async def _wait_for_answer(measure_progress: Callable[[], object], call: Awaitable[None]) -> bool:

@@ -68,6 +68,7 @@ class Services(TaskServices):
             core.fragments,
             core.hung_disk,
             self._describe_step_failure,
+            core.byte_workers.describe_failure,
             data_path,
             directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH).get_expiry,
             core.get_membership,
@@ -134,6 +135,8 @@ class Services(TaskServices):
         return count
 
     def _describe_step_failure(self) -> str | None:
+        if failure := self.core.compute_pool.describe_failure():
+            return failure
         for name, task in self.tasks.items():
             if failure := task.step_failures.describe_failure():
                 return failure if name == DEFAULT_TASK else f"Task {name}: {failure}"
