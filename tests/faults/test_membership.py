@@ -17,7 +17,7 @@ from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import member_rules, outage_rules, recovery_rules, start_rules, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
-from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
+from petrel.etcd.supervisor.slow_disk import ProbeTimes, SlowDiskDetector
 from petrel.etcd.supervisor.voter_changer import VoterChanger
 from tests.metadata.member_cluster import MemberCluster, retry_request
 
@@ -185,7 +185,9 @@ async def test_leader_with_a_slow_disk_hands_over(tmp_path, monkeypatch):
             await asyncio.sleep(0.1)
         slow_path = cluster.get_etcd_path(slow_index) / "probe"
         monkeypatch.setattr(
-            SlowDiskDetector, "_time_sync", lambda self: float(self._probe_path == slow_path)
+            SlowDiskDetector,
+            "_time_sync",
+            lambda self: ProbeTimes(*[float(self._probe_path == slow_path)] * 2),
         )
         await cluster.wait_until(lambda: cluster.supervisors[slow_index].has_slow_disk)
         assert [i for i, node in cluster.supervisors.items() if node.has_slow_disk] == [slow_index]
@@ -196,7 +198,7 @@ async def test_leader_with_a_slow_disk_hands_over(tmp_path, monkeypatch):
         assert await find_leader_index() in set(cluster.indices) - {slow_index}
         await cluster.check_receipts()
         assert [cluster.find_etcd_process(index) for index in cluster.indices] == processes
-        monkeypatch.setattr(SlowDiskDetector, "_time_sync", lambda self: 1.0)
+        monkeypatch.setattr(SlowDiskDetector, "_time_sync", lambda self: ProbeTimes(1, 1))
         supervisors = cluster.supervisors.values()
         await cluster.wait_until(lambda: not any(node.has_slow_disk for node in supervisors))
 

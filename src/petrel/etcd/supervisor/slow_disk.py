@@ -13,6 +13,7 @@ import time
 from collections import deque
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import structlog
 
@@ -36,6 +37,15 @@ MAX_USABLE_SYNC_SECONDS = 3
 logger = structlog.get_logger()
 
 
+class ProbeTimes(NamedTuple):
+    sync_seconds: float
+    longest_call_seconds: float
+    """Of `open`, `write` and the sync. A sum would count a busy node's wait for the GIL thrice.
+
+    It is only compared with the peers', because a burst can delay writes on every node.
+    """
+
+
 def find_faster_node(
     node_count: int, own_seconds: float, peer_seconds: Mapping[int, float]
 ) -> int | None:
@@ -55,20 +65,21 @@ class SlowDiskDetector:
         self.is_slow = False
         self._probe_path = probe_path
         self._peers = peers
-        self._samples = deque([0.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
+        self._samples = deque([ProbeTimes(0, 0)] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
         self._probe_deadline = math.inf
 
     def describe_failure(self) -> str | None:
         """Return why no quorum can count on this disk, if that is so."""
         if time.monotonic() > self._probe_deadline:
             return f"a sync has not finished in {HANG_TIMEOUT_SECONDS} s"
-        if min(self._samples) > MAX_USABLE_SYNC_SECONDS and self._peers.other_indices:
+        sync_seconds = min(sample.sync_seconds for sample in self._samples)
+        if sync_seconds > MAX_USABLE_SYNC_SECONDS and self._peers.other_indices:
             return f"each sync takes over {MAX_USABLE_SYNC_SECONDS} s"
         return None
 
     def get_sync_seconds(self) -> float:
-        """Return the typical duration of a recent small sync."""
-        return statistics.median(self._samples)
+        """Return the typical duration of a recent probe's longest system call."""
+        return statistics.median(sample.longest_call_seconds for sample in self._samples)
 
     async def run(self, admin: EtcdAdmin) -> None:
         """`admin` is the local member."""
@@ -76,14 +87,14 @@ class SlowDiskDetector:
         while True:
             while not peers.other_indices:
                 await peers.registry.wait_for_change(peers.registry.node_list)
-            is_fast = max(self._samples) <= MIN_SLOW_SYNC_SECONDS
+            is_fast = all(s.longest_call_seconds <= MIN_SLOW_SYNC_SECONDS for s in self._samples)
             await asyncio.sleep(
                 FAST_DISK_PROBE_INTERVAL_SECONDS if is_fast else PROBE_INTERVAL_SECONDS
             )
             self._probe_deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
             try:
                 with contextlib.suppress(OSError):
-                    self._samples.append(await self.measure_sync_seconds())
+                    self._samples.append(await asyncio.to_thread(self._time_sync))
             finally:
                 self._probe_deadline = math.inf
             own_seconds, statuses = self.get_sync_seconds(), {}
@@ -102,14 +113,19 @@ class SlowDiskDetector:
 
     async def measure_sync_seconds(self) -> float:
         """Raises OSError."""
-        return await asyncio.to_thread(self._time_sync)
+        return (await asyncio.to_thread(self._time_sync)).sync_seconds
 
-    def _time_sync(self) -> float:
+    def _time_sync(self) -> ProbeTimes:
+        """A frozen file system blocks `open` or `write`, and the sync after its thaw is fast."""
+        started_at = time.monotonic()
         descriptor = os.open(self._probe_path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
+            opened_at = time.monotonic()
             os.write(descriptor, b"\0")
-            started_at = time.monotonic()
+            written_at = time.monotonic()
             os.fdatasync(descriptor)
-            return time.monotonic() - started_at
+            sync_seconds = time.monotonic() - written_at
         finally:
             os.close(descriptor)
+        longest_seconds = max(opened_at - started_at, written_at - opened_at, sync_seconds)
+        return ProbeTimes(sync_seconds, longest_seconds)
