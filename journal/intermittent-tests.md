@@ -57,7 +57,7 @@ call, so the node runs only as fast as strace gets a core. With the injector at 
 | The seccomp filter alone | 3 of 3 answered | No |
 
 The three tests of `test_failed_disks.py` that need a slow node's answers now use the filter, with the same delays, steps
-and assertions. It stops only syncs. Two alternatives were rejected by reading: strace's `--seccomp-bpf` cannot attach to
+and assertions. It stops only syncs. With the detection of failed disks disabled, the three cases that were run failed. Two alternatives were rejected by reading: strace's `--seccomp-bpf` cannot attach to
 a running process, and a preloaded library misses etcd. Checking the disk before asking for the statuses would save at
 most their timeout of 2 s, so the product is unchanged. The fault matrix, `test_hung_disks.py` and the tests that trace
 only etcd keep strace. None of them failed in this way, but a starved tracer would slow their nodes too.
@@ -75,7 +75,16 @@ The test now records when each step begins, and allows no step that begins after
 | The screening takes 2.4 s longer | The close is 2.8 s late, so it would fail | Passes |
 | The rule waits 2.3 s instead of 0.25 s | Would fail | Fails |
 
-It no longer bounds the closing step's duration, or a pause before it. `test_coordinator_clock_moves_no_deadline` still
-bounds both, at 8 s. Three more tests of that file had margins of a few seconds, and use the same check. One compared the
+That alone bounded neither the rest of the closing step nor a pause before it, as a second model showed with seeded defects.
+So the test also counts the ticks of a 0.1 s timer in the coordinator, outside the screening. A starved event loop has fewer
+ticks, so this fails only where the original limit would.
+
+| Injection into the two cases of `test_endless_upload_...` | Steps alone | Steps and ticks |
+|---|---|---|
+| The closing step sleeps 3 s | Both pass | Both fail |
+| The scheduler runs only every 15 s | Both pass this check | Both fail |
+| The screening takes 2.4 s longer (one case) | | Passes |
+
+Three more tests of that file had margins of a few seconds, and use the same check. One compared the
 server's times with the end of several requests, and now brackets them. A stall of over 2 s is an outage, which rightly
 moves the deadline, so it would still fail these tests.

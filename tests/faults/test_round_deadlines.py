@@ -23,13 +23,14 @@ from tests.client.network import FINDING_COUNT, IMAGE_COUNT, create_predictions
 
 WINDOW_SECONDS = 8
 MIN_UPLOADS = 3
+TICK_SECONDS = 0.1
 SETTINGS = {
     "round.period_seconds": 0,
     "round.window_seconds": WINDOW_SECONDS,
     "aggregation.shard_cell_count": 300,
 }
-SLOW_PIPELINE = """
-import asyncio, pathlib, sys, time
+SLOW_PIPELINE = f"""
+import asyncio, os, pathlib, sys, time
 if "node" in sys.orig_argv:
     from petrel.server.upload.pipeline import Pipeline
     def delay_method(name):
@@ -43,13 +44,30 @@ if "node" in sys.orig_argv:
     delay_method("finish_body")
 
     from petrel.server.scheduling.scheduler import Scheduler
-    advance_schedule = Scheduler.advance_schedule
-    step_log = pathlib.Path(__file__).with_name("step-times").open("a")
+    from petrel.server.scheduling.screener import Screener
+    advance_schedule, loses_all_labels = Scheduler.advance_schedule, Screener.loses_all_labels
+    event_log = pathlib.Path(__file__).with_name("scheduler-events").open("a")
+    ticker, screenings = None, []
+    def record_event(kind):
+        event_log.write("%s %d %f\\n" % (kind, os.getpid(), time.time()))
+        event_log.flush()
+    async def record_ticks():
+        while True:
+            await asyncio.sleep({TICK_SECONDS})
+            if not screenings:
+                record_event("tick")
     async def record_step(scheduler):
-        step_log.write(f"{time.time()} ")
-        step_log.flush()
+        global ticker
+        ticker = ticker or asyncio.create_task(record_ticks())
+        record_event("step")
         await advance_schedule(scheduler)
-    Scheduler.advance_schedule = record_step
+    async def screen_without_ticks(*arguments):
+        screenings.append(None)
+        try:
+            return await loses_all_labels(*arguments)
+        finally:
+            screenings.pop()
+    Scheduler.advance_schedule, Screener.loses_all_labels = record_step, screen_without_ticks
 """
 
 
@@ -125,18 +143,27 @@ class FaultyCluster(LocalCluster):
         return (report.closed_at - self.deadline).total_seconds()
 
     def check_close(self, min_seconds, max_seconds):
-        """Require a close after `min_seconds`, by the first step after `max_seconds` at the latest.
+        """Require a close between `min_seconds` and `max_seconds` after the original deadline.
 
-        Both count from the original deadline. The scheduler's closing step screens the uploads,
-        so its duration depends on the machine's load.
+        The upper limit omits what depends on the machine's load: the screening in the closing
+        step, and the lateness of the coordinator's timers. So it counts steps and timer ticks.
         """
         close_seconds = self.wait_for_close()
         assert close_seconds >= min_seconds
-        step_times = (self.directory / "step-times").read_text().split()
-        step_seconds = (float(each) - self.deadline.timestamp() for each in step_times)
-        earlier_steps = [each for each in step_seconds if each < close_seconds]
-        assert earlier_steps, "no step of the scheduler was recorded"
-        assert len([each for each in earlier_steps if each >= max_seconds]) <= 1
+        lines = (self.directory / "scheduler-events").read_text().split("\n")[:-1]
+        events = [
+            (kind, process_id, seconds)
+            for kind, process_id, timestamp in map(str.split, lines)
+            if (seconds := float(timestamp) - self.deadline.timestamp()) < close_seconds
+        ]
+        steps = [(seconds, process_id) for kind, process_id, seconds in events if kind == "step"]
+        assert steps, "no step of the scheduler was recorded"
+        assert sum(seconds >= max_seconds for seconds, _ in steps) <= 1
+        _, coordinator_id = max(steps)
+        ticks = [event[2] for event in events if event[:2] == ("tick", coordinator_id)]
+        assert ticks, "no tick of the coordinator was recorded"
+        tick_count = sum(seconds >= min_seconds for seconds in ticks)
+        assert tick_count * TICK_SECONDS <= max_seconds - min_seconds
 
 
 def encode_body(predictions):

@@ -247,7 +247,7 @@ def test_full_disks_delay_new_uploads_and_keep_those_of_a_pending_scan(tmp_path,
 
     with ThreadPoolExecutor(1) as executor:
         uploads = executor.submit(upload_round, sites, shift=0)
-        wait_until(lambda: uploads.done() or scrape_metrics(cluster, 0)["petrel_disk_full",])
+        wait_until(lambda: any(scrape_metrics(cluster, i)["petrel_disk_full",] for i in range(3)))
         stored_count = count_stored_uploads(cluster, number)
         (tmp_path / "scan").unlink()
         uploads.result()
