@@ -34,7 +34,6 @@ finds were only read by a further model, or not at all; the finders' scripts pas
 - A restarted node that loses etcd before it has aborted its old attempts may report them as lost in every round.
 - With two unfit nodes of three, the holders can omit the slow CPU and keep the slow disk.
 - If one node's workers keep dying, `petrel status` can blame the coordinator.
-- An archival that was pending in a copy applies the retention during an unconfirmed recovery. One attempt to reproduce it failed.
 - A failed write of a task's object in the witness skips that task's comparison.
 - A retraction in a task that closed before a rotation is signed by the retired key.
 - A poll that replaces a failed one can share the other poll's region.

@@ -115,14 +115,14 @@ class Coordinator:
         inputs = (days, list_pending_retractions(self._store.snapshot))
         if self.is_active and inputs != self._applied_retention_inputs:
             snapshot = await self._store.read_snapshot()
-            # A revived token must not prune by way of the setting.
+            await self._apply_retention(snapshot)
             if not is_recovery_unconfirmed(snapshot):
-                await self._apply_retention(snapshot)
                 self._applied_retention_inputs = inputs
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
         settings = get_newest_round(snapshot).settings
-        if (days := get_retention_days(snapshot)) is None:
+        # The lost history may have raised the retention, or retracted to an old version.
+        if (days := get_retention_days(snapshot)) is None or is_recovery_unconfirmed(snapshot):
             return
         retention = timedelta(days=days)
         first_version = publication.get_first_kept_version(snapshot)
