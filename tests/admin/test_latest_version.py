@@ -18,7 +18,7 @@ from petrel.metadata.records.tasks import Task
 from petrel.metadata.recovery.lost_changes import may_lack_versions
 from petrel.protocol.tasks import get_task_route
 from tests.admin.disk_copies import copy_disks, roll_back_disks
-from tests.admin.operator_support import create_predictions
+from tests.admin.operator_support import create_predictions, wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
 from tests.admin.task_network import TaskNetwork
@@ -198,24 +198,77 @@ def test_closed_task_that_lost_a_retraction_has_no_latest_version_until_it_is_re
     assert read_latest_version(network, task="chest") > 2
 
 
-@expect_failure("a retraction without the cluster key is not recorded in the cluster directory")
-def test_closed_task_that_lost_a_retraction_without_the_key_has_no_latest_version(network):
+@pytest.fixture
+def closed_network(network):
+    """The backup has both versions of the closed task `chest`."""
     with TaskNetwork(network, "chest") as chest:
         chest.publish_round()
         chest.publish_round()
     run_operator_command(network, "task", "close", "chest")
     create_backup(network)
-    with OperatorClient(network.operator.credentials, task="chest") as operator:
-        operator.retract_teachers(2, "poisoned")
-    # The node's reference manifest of the task would report the retraction, if it survived.
+    return network
+
+
+def read_latest_version_after_restore(network):
+    # The node's reference manifest of the task would report a retraction, if it survived.
     network.cluster.kill_node(0)
     for path in network.cluster.get_node_directory(0).rglob("*reference-manifest*"):
         path.unlink()
     restore_backup(network)
-
     run_operator_command(network, "round", "resume", "--confirm-repeated", "--task=chest")
+    return read_latest_version(network, task="chest")
 
-    assert read_latest_version(network, task="chest") is None
+
+def test_token_alone_cannot_retract_a_version_of_a_closed_task(closed_network):
+    """No restore could know of that retraction."""
+    with (
+        OperatorClient(closed_network.operator.credentials, task="chest") as operator,
+        pytest.raises(ProblemError, match="cluster_key_required"),
+    ):
+        operator.retract_teachers(2, "poisoned")
+    # A request that is refused for its version must not change the cluster directory either.
+    with closed_network.operator.connect_to_task("chest") as operator, pytest.raises(ProblemError):
+        operator.retract_teachers(9, "typo")
+
+    assert read_latest_version(closed_network, task="chest") == 2
+    assert read_latest_version_after_restore(closed_network) == 2
+
+
+def test_closed_task_that_lost_an_interrupted_retraction_has_no_latest_version(closed_network):
+    with closed_network.operator.connect_to_task("chest") as operator:
+        send_request = operator.transport.send_request
+
+        def send_and_interrupt(method, path, **options):
+            response = send_request(method, path, **options)
+            if path.endswith("/retract"):
+                raise KeyboardInterrupt
+            return response
+
+        operator.transport.send_request = send_and_interrupt
+        with pytest.raises(KeyboardInterrupt):
+            operator.retract_teachers(2, "poisoned")
+
+    assert read_latest_version(closed_network, task="chest") == 3
+    assert read_latest_version_after_restore(closed_network) is None
+
+
+def test_closed_task_that_lost_the_round_after_a_retraction_has_no_latest_version(network):
+    with TaskNetwork(network, "chest") as chest:
+        chest.publish_round()
+        round_number = chest.upload_round()[0].round
+        # The fork lets the round close, and keeps it from being published before the pause.
+        chest.operator.declare_fork()
+        chest.operator.close_round(round_number)
+        chest.operator.pause_rounds()
+        for task in ("default", "chest"):
+            run_operator_command(network, "teacher", "dismiss-fork", "--task", task)
+        run_operator_command(network, "task", "close", "chest")
+        chest.operator.retract_teachers(1, "poisoned")
+        create_backup(network)
+        chest.operator.resume_rounds()
+        wait_until(lambda: read_latest_version(network, task="chest") == 3)
+
+    assert read_latest_version_after_restore(network) is None
 
 
 @pytest.mark.parametrize(

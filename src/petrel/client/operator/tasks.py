@@ -27,15 +27,16 @@ class TaskCalls(OperatorSession):
         record_task_closure(self.get_cluster_directory(), name, last_version)
         return task
 
-    def _raise_last_version(self, version: int) -> None:
-        """If the task is closed, record `version` as its last one, which a recovery must know."""
+    def _raise_last_version(self, pending_count: int) -> None:
+        """If the task is closed, record that `pending_count` versions follow its latest one."""
         if self._cluster_key is None or self.task == DEFAULT_TASK:
             return
-        if any(task.name == self.task and task.closed_at for task in self.list_tasks()):
+        [task] = (each for each in self.list_tasks() if each.name == self.task)
+        if task.closed_at:
             cluster_path = self.get_cluster_directory()
             recorded_version = read_task_closure(cluster_path, self.task) or 0
+            version = max(task.last_version, (task.latest_version or 0) + pending_count)
             record_task_closure(cluster_path, self.task, max(recorded_version, version))
-            self.close_task(self.task)
 
     def list_lost_tasks(self) -> dict[str, float]:
         """Return the estimated rho of each task that a restore or a rollback has lost."""

@@ -23,10 +23,12 @@ class TeacherCalls(ClusterCalls, TaskCalls):
         request = RetractionRequest(first_version, reason)
 
         def describe_event() -> PrivacyEvent:
+            # The cluster has accepted the request except for its proof, and the answer may be lost.
+            self._raise_last_version(pending_count=1)
             return PrivacyEvent(self.get_settings().next_round, retracted_version=first_version)
 
         latest = self._send_signed("/v1/admin/teachers/retract", request, Manifest, describe_event)
-        self._raise_last_version(latest.version)
+        self._raise_last_version(pending_count=0)
         return latest
 
     def get_privacy_report(self) -> PrivacyReport | None:

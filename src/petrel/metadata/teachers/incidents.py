@@ -3,6 +3,8 @@
 from collections.abc import Collection
 from datetime import datetime
 
+from msgspec.structs import replace
+
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
@@ -96,6 +98,15 @@ def publish_replacement(
     if transaction.get(records.VERSIONS, manifest.version) == replacement:
         return
     append_version(transaction, replacement)
+    task_name = transaction.snapshot.task
+    if (task := transaction.get(records.TASKS, task_name)) and task.closed_at:
+        # This write needs the cluster key, so the cluster directory can record the version too.
+        last_version = manifest.version + len(list_backlog(transaction.snapshot))
+        transaction.put(
+            records.TASKS,
+            task_name,
+            replace(task, last_version=max(task.last_version, last_version)),
+        )
     if is_recovery_unconfirmed(transaction.snapshot):
         # The replacement has the proxy set of the first unpublished round.
         for round_ in [r for r in list_rounds(transaction.snapshot) if not r.is_finished][:1]:

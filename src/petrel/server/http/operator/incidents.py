@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.cluster.task_views import is_task_closed
 from petrel.metadata.recovery.lost_retractions import would_repeat_lost_retraction
 from petrel.metadata.teachers import collusion_scans, incidents
 from petrel.metadata.teachers.publication import get_latest_teacher
@@ -77,9 +78,14 @@ class IncidentHandlers:
             replacement, acknowledgements = await self.retractor.build_replacement(
                 snapshot, latest.manifest, body.version, body.reason, self.actions.get_time()
             )
+            reason = "a restore knows a closed task's retraction only from the cluster directory"
             try:
                 await self.actions.run_action(
-                    caller, incidents.publish_replacement, replacement, acknowledgements
+                    caller,
+                    incidents.publish_replacement,
+                    replacement,
+                    acknowledgements,
+                    key_reason=reason if is_task_closed(snapshot) else None,
                 )
             except ConflictError:
                 # A version that was published meanwhile must be retracted too.
