@@ -10,4 +10,4 @@ A model that tested the operator's tools found it on f2f8e52e.
 
 **Cost.** One transaction at the first start.
 
-**Test.** `test_release_refuses_migrated_data_and_its_backup` in `tests/upgrade/test_tasks_of_format_5.py`.
+**Test.** `test_release_refuses_migrated_data_and_its_backup` in `tests/upgrade/test_tasks_of_format_5.py`. With the fix reverted it fails, because the restore of 0.5.0 no longer refuses the format.

@@ -31,5 +31,9 @@ pending again. An SDK site presents its evidence before it uploads.
 the lost document can thus still make the update final, and so can an acknowledgement without a document. The last test of
 `tests/admin/test_repeated_updates.py` has both outcomes.
 
+A later model looked for a small fix, by reading only, and found none. Before the evidence, the cluster cannot refuse that upload, because it cannot
+tell itself from one that was only switched off. After it, abandoning the round discards a confirmed receipt. Keeping the round publishes a version
+without the images, and undoing the update would then have to return withdrawn images to the set, which every update refuses.
+
 **Tests.** In `tests/admin/test_repeated_updates.py`, the unpaused case of
 `test_update_that_is_pending_in_a_rollback_can_be_undone_after_the_acknowledgement` and the two tests after it fail on 0.5.0.

@@ -14,4 +14,4 @@ The restore's time also dates its pause, its audit entry and its first round. Th
 
 **Cost.** One read per further task and start of a node.
 
-**Tests.** `test_lost_task_is_revealed_after_a_restore_on_a_fast_clock` and `test_lost_task_of_release_0_5_is_revealed_once` in `tests/admin/test_witness_faults.py`.
+**Tests.** `test_lost_task_is_revealed_after_a_restore_on_a_fast_clock` and `test_lost_task_of_release_0_5_is_revealed_once` in `tests/admin/test_witness_faults.py`. With the fix reverted, and its wait for the new object replaced by a sleep, the first fails because no fork is recorded. The second passes there, because it guards behaviour that the fix had to keep. It fails once the comparison of the manifest's time is removed.
