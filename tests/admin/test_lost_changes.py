@@ -16,7 +16,6 @@ from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
-from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 CONFIRM = ("round", "resume", "--confirm-repeated")
@@ -260,10 +259,7 @@ def test_retraction_of_only_lost_versions_needs_no_repetition(network):
 
 
 def test_kept_round_waits_if_the_lost_history_retracted_its_version(network):
-    round_number = network.upload_round()[0].round
-    copy_disks(network.cluster)
-    lost = network.operator.retract_teachers(network.close_round(round_number), "test")
-    roll_back_disks(network.cluster)
+    round_number, lost = lose_retraction_of_open_round(network)
     with pytest.raises(ProblemError, match="history_forked"):
         present_manifest(network, lost)
 
@@ -273,17 +269,84 @@ def test_kept_round_waits_if_the_lost_history_retracted_its_version(network):
     assert network.operator.get_status().pause.needs_confirmation
 
 
-@expect_failure("only the acknowledgement compares the retractions with the kept rounds")
-def test_kept_round_waits_if_the_retraction_is_presented_after_the_acknowledgement(network):
+def lose_retraction_of_open_round(network):
+    """Return the kept round's number and the lost manifest, which the cluster has not seen."""
     round_number = network.upload_round()[0].round
     copy_disks(network.cluster)
     lost = network.operator.retract_teachers(network.close_round(round_number), "test")
     roll_back_disks(network.cluster)
+    return round_number, lost
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_kept_round_waits_if_the_retraction_is_presented_after_the_acknowledgement(
+    network, is_abandoned
+):
+    round_number, lost = lose_retraction_of_open_round(network)
     run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
 
     present_manifest(network, lost)
 
     assert network.operator.get_status().pause
+    assert f"round abandon {round_number}" in run_operator_command(network, *CONFIRM, exit_code=1)
+    if is_abandoned:
+        network.operator.abandon_round(round_number)
+        run_operator_command(network, *CONFIRM)
+    else:
+        run_operator_command(network, *CONFIRM, "--override=retracted-uploads")
+    present_manifest(network, lost)
+    assert network.operator.get_status().pause is None
+    network.publish_round() if is_abandoned else network.close_round(round_number)
+    present_manifest(network, lost)
+    assert network.operator.get_status().pause is None
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_version_of_a_kept_round_is_reported_if_the_retraction_is_presented_later(
+    network, is_repeated
+):
+    round_number, lost = lose_retraction_of_open_round(network)
+    run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+    version = network.close_round(round_number)
+    network.publish_round()
+
+    present_manifest(network, lost)
+
+    assert network.operator.get_status().pause
+    assert f"teacher retract {version} " in run_operator_command(network, *CONFIRM, exit_code=1)
+    if is_repeated:
+        follow_remedy(network, "lost_retraction", "teacher retract")
+    run_operator_command(
+        network, *CONFIRM, *([] if is_repeated else ["--override=lost-retraction"])
+    )
+    present_manifest(network, lost)
+    assert network.operator.get_status().pause is None
+
+
+def test_other_cause_of_a_pause_hides_no_retraction_of_a_kept_round(network):
+    round_number, lost = lose_retraction_of_open_round(network)
+    with pytest.raises(ProblemError, match="history_forked"):
+        present_manifest(network, lost)
+    run_operator_command(network, "site", "revoke", "site-7")
+    run_operator_command(network, "teacher", "acknowledge-fork")
+
+    output = run_operator_command(network, *CONFIRM, "--override=invalidated-tokens", exit_code=1)
+
+    assert f"Round {round_number} may have the uploads" in output
+
+
+def test_later_rollback_does_not_report_the_version_of_an_earlier_kept_round(network):
+    round_number = network.upload_round()[0].round
+    run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+    network.close_round(round_number)
+    copy_disks(network.cluster)
+    lost = network.operator.retract_teachers(network.publish_round(), "test")
+    roll_back_disks(network.cluster)
+    run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+
+    present_manifest(network, lost)
+
+    assert network.operator.get_status().pause is None
 
 
 def test_declined_retraction_blocks_no_later_confirmation(network):

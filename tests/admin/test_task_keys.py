@@ -14,6 +14,7 @@ from tests.admin.operator_support import run_json_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 
@@ -63,6 +64,22 @@ def test_retired_key_stops_no_task_through_one_that_never_switches(default, is_c
 
         assert not any(task.needs_recovery for task in default.operator.list_tasks())
         assert default.publish_round() == 2
+
+
+@expect_failure("the manifest cannot be distinguished from one that the retired key has forged")
+def test_site_proves_the_rollback_of_a_task_that_has_not_switched_its_key(default):
+    with TaskNetwork(default, "chest") as chest:
+        rotate_keys(default)
+        default.publish_round()
+        copy_disks(default.cluster)
+        chest.publish_round()
+        [lost] = chest.operator.list_teachers(1)
+        roll_back_without_evidence(default)
+
+        with pytest.raises(ProblemError):
+            chest.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+        assert chest.operator.get_status().fork is not None
 
 
 def test_continued_rotation_gives_every_task_the_same_key(default, monkeypatch):

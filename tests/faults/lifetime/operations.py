@@ -202,19 +202,30 @@ class Operations:
 
     def _confirm_recovery(self):
         """Repeat each lost retraction that the sites present, which they may do at any time."""
+        options = []
         while True:
             try:
-                self.run_command("round", "resume", "--confirm-repeated")
+                self.run_command("round", "resume", "--confirm-repeated", *options)
                 return
             except AssertionError as error:
+                lost_versions = {
+                    version
+                    for retracted_at, version in self.record.retractions
+                    for recovery in self.record.recoveries
+                    if recovery.may_lose(retracted_at)
+                }
+                if "--override retracted-uploads" in str(error) and not options:
+                    # The checker requires the receipts of a kept round to count.
+                    assert lost_versions, "no recovery has lost a retraction"
+                    options = ["--override=retracted-uploads"]
+                    continue
                 if not (match := re.search(r"petrel teacher retract (\d+)", str(error))):
                     raise
                 first_version = int(match[1])
-                assert any(
-                    version == first_version and recovery.may_lose(retracted_at)
-                    for retracted_at, version in self.record.retractions
-                    for recovery in self.record.recoveries
-                ), f"no recovery has lost a retraction of version {first_version}"
+                is_of_kept_round = f"uploads that version {first_version} may have" in str(error)
+                assert first_version in lost_versions or (is_of_kept_round and lost_versions), (
+                    f"no recovery has lost a retraction of version {first_version}"
+                )
                 self.retract_versions(first_version)
 
     def _read_newest_key_pair(self):

@@ -56,6 +56,7 @@ from petrel.metadata.records.recovery import (
     DECLINED_RETRACTIONS,
     FORK,
     HISTORY_IDS,
+    KEPT_ROUNDS,
     LAST_BACKUP,
     LAST_ROLLBACK,
     LOST_FILES,
@@ -63,6 +64,7 @@ from petrel.metadata.records.recovery import (
     LOST_RETRACTIONS,
     LOST_TASKS,
     UNCONFIRMED_FORK,
+    KeptRound,
     LostRetraction,
 )
 from petrel.metadata.records.rounds import (
@@ -116,6 +118,7 @@ __all__ = [
     "GROUP_LIMITS",
     "HISTORY_FILES",
     "HISTORY_IDS",
+    "KEPT_ROUNDS",
     "KEYS",
     "KEY_INDEX",
     "LABEL_ORIGIN",
@@ -167,6 +170,7 @@ __all__ = [
     "ClusterKeyState",
     "FirstReleaseScan",
     "HistoryFile",
+    "KeptRound",
     "KeyRun",
     "LabelOrigin",
     "LostRetraction",

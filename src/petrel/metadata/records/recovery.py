@@ -9,18 +9,35 @@ from petrel.protocol.recovery.forks import Fork, LostHistory
 
 
 class LostRetraction(Struct, frozen=True):
-    """A range of kept versions. `is_confirmed` is False if the evidence has a retired key."""
+    """A range of this history's versions.
+
+    `is_confirmed` is False if the evidence has a retired key. With `is_of_kept_round`, the lost
+    history had another number for `first_version`.
+    """
 
     first_version: int
     last_version: int
     reporter: str
     is_confirmed: bool
+    is_of_kept_round: bool = False
 
     def format_cause(self) -> str:
+        if self.is_of_kept_round:
+            return f"The lost history retracted uploads that version {self.first_version} may have"
         return f"The lost history retracted version {self.first_version}"
 
     def format_command(self) -> str:
         return f"petrel teacher retract {self.first_version} --reason=REASON"
+
+
+class KeptRound(Struct, frozen=True):
+    """A round that had receipts at an acknowledgement, so the lost history may have published it.
+
+    `version` is 0 until this history publishes it. `may_be_retracted` awaits a confirmation.
+    """
+
+    version: int = 0
+    may_be_retracted: bool = False
 
 
 FORK = Table("fork", Fork, "task")
@@ -43,3 +60,5 @@ LOST_RETRACTIONS = Table("lost-retractions", LostRetraction, "task")
 """At most one `confirmed` and one `unconfirmed` record, each spanning all reported ranges."""
 DECLINED_RETRACTIONS = Table("declined-retractions", LostRetraction, "task")
 """Sites present a manifest again and again, so these are never deleted."""
+KEPT_ROUNDS = Table("kept-rounds", KeptRound, "task")
+"""By round number. Only the confirmation of a record that `may_be_retracted` deletes it."""

@@ -16,7 +16,10 @@ from petrel.metadata.recovery import high_water_marks
 from petrel.metadata.recovery.fork_evidence import record_evidence
 from petrel.metadata.recovery.high_water_marks import find_lost_history
 from petrel.metadata.recovery.lost_history import revise_rho
-from petrel.metadata.recovery.lost_retractions import record_lost_retraction
+from petrel.metadata.recovery.lost_retractions import (
+    record_lost_retraction,
+    record_retracted_rounds,
+)
 from petrel.metadata.recovery.recoveries import has_receipts, replace_rounds
 from petrel.metadata.rounds.queries import RoundRule, get_newest_round, list_rounds
 from petrel.protocol.errors import ConflictError, UnavailableError
@@ -40,10 +43,11 @@ def record_lost_document(
     generations: list[KeyGeneration] | None,
     rule: RoundRule,
     archived_retractions: Sequence[Retraction],
+    signer: str | None = None,
 ) -> bool:
     """Record a signed manifest or receipt that the cluster lacks. Idempotent.
 
-    Return whether a recovery has already given it up. Its signer was classified by `generations`.
+    Return whether a recovery has already given it up. `signer` was classified by `generations`.
     Raises UNAVAILABLE if those have changed, as in an acknowledgement of that key.
     """
     snapshot = transaction.snapshot
@@ -52,12 +56,15 @@ def record_lost_document(
     transaction.require_no_puts(records.LOST_HISTORIES)
     if is_acknowledged(snapshot, fork) and not fork.lost_key:
         if fork.manifest and (lost := find_lost_history(snapshot, fork.seen_version)):
+            record_retracted_rounds(transaction, fork, lost)
             record_lost_retraction(transaction, fork, lost, archived_retractions)
             if fork.is_confirmed:
                 charge_lost_version(transaction, fork.manifest)
             elif _is_plausible(fork) and revise_rho(lost, fork.manifest) > lost.rho:
                 record_evidence(transaction, fork)
         return True
+    if not fork.is_confirmed and _is_plausible(fork) and _may_have_signed(transaction, signer):
+        fork = replace(fork, is_confirmed=True)
     if fork.is_confirmed or _is_plausible(fork):
         record_evidence(transaction, fork)
     recorded, round_ = snapshot.get(records.FORK), get_newest_round(snapshot)
@@ -70,6 +77,22 @@ def record_lost_document(
             copied_round = _select_copied_round(snapshot, fork)
             replace_rounds(transaction, [round_], next_round, rule, fork.detected_at, copied_round)
     return False
+
+
+def _may_have_signed(transaction: Transaction, signer: str | None) -> bool:
+    """Whether the task has a fork, and had not switched from the public key `signer` before it.
+
+    A forged document then stops nothing, and the acknowledgement must cover a genuine one.
+    """
+    if (fork := transaction.get(records.FORK)) is None:
+        return False
+    # Evidence replaces the open round, which applies a pending rotation.
+    rounds = list_rounds(transaction.snapshot)
+    earlier_numbers = (each.number for each in rounds if each.opened_at < fork.detected_at)
+    round_number = max(earlier_numbers, default=rounds[0].number)
+    keys = [each.signing_key for each in transaction.get(records.KEYS) or []]
+    switch_count = sum(key.first_round <= round_number for key in keys[1:])
+    return any(key.public_key == signer for key in keys[switch_count:])
 
 
 def _select_copied_round(snapshot: Snapshot, fork: Fork) -> records.Round:

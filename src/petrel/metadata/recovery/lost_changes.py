@@ -77,6 +77,11 @@ def _iterate_causes(
         yield "earlier-settings", f"has an earlier value of {', '.join(names)}"
     if _has_replaced_labels(snapshot, round_):
         yield "earlier-reference-labels", "has earlier reference labels"
+    if (kept := snapshot.get(records.KEPT_ROUNDS, round_.number)) and kept.may_be_retracted:
+        yield (
+            "retracted-uploads",
+            "may have the uploads of a version that the lost history retracted",
+        )
 
 
 def describe_withdrawn_images(snapshot: Snapshot, round_: records.Round) -> str | None:

@@ -81,6 +81,7 @@ def estimate_fork(
         known_version = fork.seen_version or max([common.version if common else 0, *used])
         count = max(0, last_version - known_version)
     estimate = estimate_lost_history(snapshot, common, bound, count)
+    first_version = min(estimate.first_version, _find_next_number(snapshot, common))
     if not fork.seen_round and assumptions.last_common_version is None:
         # After a further restart, any interval between two versions may hide the rollback. The
         # costliest one sets the loss, and the longest one the time of the divergence.
@@ -92,7 +93,18 @@ def estimate_fork(
             if (scheduled_count := interval_count - bound.early_close_count) > count:
                 estimate, count = earlier, scheduled_count
             estimate = replace(estimate, rho=rho)
-    return estimate, bound_spending(snapshot, common, events)
+    return replace(estimate, first_version=first_version), bound_spending(snapshot, common, events)
+
+
+def _find_next_number(snapshot: Snapshot, common: Manifest | None) -> int:
+    """Return the first version number after `common` that no earlier recovery has given up.
+
+    The cluster may have used it again since the rollback, or skipped it for unconfirmed evidence.
+    """
+    number = common.version + 1 if common else 1
+    while lost := high_water_marks.find_lost_history(snapshot, number):
+        number = lost.last_version + 1
+    return number
 
 
 def select_common_manifests(

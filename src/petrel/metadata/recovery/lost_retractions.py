@@ -13,7 +13,13 @@ from msgspec.structs import asdict
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.access.audit_log import record_action
-from petrel.metadata.records import DECLINED_RETRACTIONS, LOST_RETRACTIONS, LostRetraction
+from petrel.metadata.records import (
+    DECLINED_RETRACTIONS,
+    KEPT_ROUNDS,
+    LOST_RETRACTIONS,
+    KeptRound,
+    LostRetraction,
+)
 from petrel.metadata.recovery.high_water_marks import find_lost_history
 from petrel.metadata.teachers.publication import get_latest_teacher
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
@@ -40,10 +46,27 @@ def record_lost_retraction(
         for each in snapshot.get_all(DECLINED_RETRACTIONS).values()
         if each.is_confirmed or not evidence.is_confirmed
     ]
-    missing = [
+    reported = [
         LostRetraction(first, last, evidence.reporter, evidence.is_confirmed)
         for first, last in _iterate_kept_ranges(snapshot, evidence.manifest, own, lost)
-        if not _is_range_covered(first, last, [*archived_retractions, *own, *declined])
+    ]
+    if _retracts_lost_version(evidence, lost):
+        reported += [
+            LostRetraction(
+                kept.version,
+                kept.version,
+                evidence.reporter,
+                evidence.is_confirmed,
+                is_of_kept_round=True,
+            )
+            for name, kept in transaction.get_all(KEPT_ROUNDS).items()
+            if int(name) <= lost.last_round and kept.version > lost.last_version
+        ]
+    handled: list[Retraction | LostRetraction] = [*archived_retractions, *own, *declined]
+    missing = [
+        each
+        for each in reported
+        if not _is_range_covered(each.first_version, each.last_version, handled)
     ]
     if not missing:
         return
@@ -58,29 +81,58 @@ def record_lost_retraction(
     transaction.require_unchanged(records.LATEST_VERSION)
     transaction.require_no_puts(DECLINED_RETRACTIONS)
     transaction.put(LOST_RETRACTIONS, name, merged)
-    pause = transaction.get(records.PAUSE)
-    if evidence.is_confirmed and not (pause and pause.needs_confirmation):
-        cause = merged.format_cause()
-        pause = Pause(evidence.reporter, evidence.detected_at, cause, needs_confirmation=True)
-        transaction.put(records.PAUSE, "", pause)
+    if evidence.is_confirmed:
+        _pause_until_confirmation(transaction, evidence, merged.format_cause())
     record_action(
         transaction, evidence.detected_at, evidence.reporter, "retraction.report", **asdict(merged)
     )
 
 
-def describe_retracted_rounds(
-    seen: Manifest | None, lost: LostHistory, kept_rounds: Sequence[records.Round]
-) -> str | None:
-    """Describe a retraction in `seen` of lost versions, which may be those of `kept_rounds`."""
-    retractions = seen.retractions if seen and kept_rounds else []
-    for retraction in retractions:
-        if retraction.last_version >= lost.first_version:
-            commands = ", ".join(f"`petrel round abandon {each.number}`" for each in kept_rounds)
-            return (
-                f"The lost history retracted version {retraction.first_version}, and an "
-                f"unpublished round may have the same uploads. To discard them, run {commands}"
-            )
-    return None
+def record_retracted_rounds(
+    transaction: Transaction, evidence: Fork, lost: LostHistory, new_rounds: Sequence[int] = ()
+) -> None:
+    """Pause if `evidence` may retract the uploads of an unpublished kept round. Idempotent.
+
+    `new_rounds` are the numbers of the rounds that this transaction keeps. A manifest does not name
+    the rounds of the versions that it retracts, so every kept round counts.
+    """
+    for number in new_rounds:
+        if transaction.get(KEPT_ROUNDS, number) is None:
+            transaction.put(KEPT_ROUNDS, number, KeptRound())
+    if not (evidence.is_confirmed and _retracts_lost_version(evidence, lost)):
+        return
+    stored = {int(name): each for name, each in transaction.get_all(KEPT_ROUNDS).items()}
+    numbers = [
+        number
+        for number, kept in sorted((dict.fromkeys(new_rounds, KeptRound()) | stored).items())
+        if number <= lost.last_round and not kept.may_be_retracted
+        if (round_ := transaction.get(records.ROUNDS, number)) and not round_.is_finished
+    ]
+    if not numbers:
+        return
+    for number in numbers:
+        transaction.put(KEPT_ROUNDS, number, KeptRound(may_be_retracted=True))
+    commands = ", ".join(f"`petrel round abandon {number}`" for number in numbers)
+    cause = (
+        "The lost history retracted uploads that an unpublished round may have. To discard them, "
+        f"run {commands}"
+    )
+    _pause_until_confirmation(transaction, evidence, cause)
+    record_action(
+        transaction, evidence.detected_at, evidence.reporter, "retraction.report", rounds=numbers
+    )
+
+
+def _retracts_lost_version(evidence: Fork, lost: LostHistory) -> bool:
+    retractions = evidence.manifest.retractions if evidence.manifest else []
+    return any(each.last_version >= lost.first_version for each in retractions)
+
+
+def _pause_until_confirmation(transaction: Transaction, evidence: Fork, cause: str) -> None:
+    pause = transaction.get(records.PAUSE)
+    if not (pause and pause.needs_confirmation):
+        pause = Pause(evidence.reporter, evidence.detected_at, cause, needs_confirmation=True)
+        transaction.put(records.PAUSE, "", pause)
 
 
 def would_repeat_lost_retraction(snapshot: Snapshot, first_version: int) -> bool:
@@ -101,6 +153,9 @@ def decline_lost_retractions(transaction: Transaction, actor: str, now: datetime
         declined_name = f"{name}-{each.first_version}-{each.last_version}"
         transaction.put(DECLINED_RETRACTIONS, declined_name, each)
         record_action(transaction, now, actor, "retraction.decline", **asdict(each))
+    for name, kept in transaction.get_all(KEPT_ROUNDS).items():
+        if kept.may_be_retracted:
+            transaction.delete(KEPT_ROUNDS, name)
 
 
 def _iterate_kept_ranges(

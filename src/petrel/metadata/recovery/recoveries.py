@@ -15,8 +15,8 @@ from petrel.metadata.recovery import lost_changes
 from petrel.metadata.recovery.fork_evidence import stop_other_tasks
 from petrel.metadata.recovery.high_water_marks import CLOCK_EPOCH, find_lost_history, is_key_in_use
 from petrel.metadata.recovery.lost_retractions import (
-    describe_retracted_rounds,
     record_lost_retraction,
+    record_retracted_rounds,
 )
 from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
 from petrel.metadata.rounds.queries import RoundRule, get_newest_round, get_settings, list_rounds
@@ -134,15 +134,14 @@ def acknowledge_fork(
     ]
     abandoned = [each for each in unfinished if each not in kept]
     # A retraction can be repeated only after the acknowledgement.
-    record_lost_retraction(
-        transaction, replace(fork, is_confirmed=True, detected_at=now), lost, archived_retractions
-    )
+    evidence = replace(fork, is_confirmed=True, detected_at=now)
+    record_lost_retraction(transaction, evidence, lost, archived_retractions)
+    record_retracted_rounds(transaction, evidence, lost, [each.number for each in kept])
     cause = lost_changes.describe_lost_proxy_set(snapshot, fork.manifest)
     may_be_undone = transaction.get(records.PAUSE) or not _has_update_after(snapshot, fork)
     if may_be_undone and (newest := get_newest_round(snapshot)) in abandoned:
         cause = cause or lost_changes.describe_withdrawn_images(snapshot, newest)
     cause = cause or lost_changes.describe_outdated_round(snapshot, kept)
-    cause = cause or describe_retracted_rounds(fork.manifest, lost, kept)
     pause = Pause(actor, now, cause, needs_confirmation=True) if cause else None
     begin_recovery(transaction, lost, history_id, abandoned, pause, rule, now)
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}

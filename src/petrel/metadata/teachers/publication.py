@@ -141,6 +141,8 @@ def publish_teacher(
         parent_state_sha256=parent_state_sha256,
     )
     transaction.put(records.ROUNDS, manifest.round, published)
+    if transaction.snapshot.get(records.KEPT_ROUNDS, manifest.round):
+        transaction.put(records.KEPT_ROUNDS, manifest.round, records.KeptRound(manifest.version))
     record_action(
         transaction,
         manifest.published_at,

@@ -85,6 +85,7 @@ BlockerCause = Literal[
     "withdrawn-images",
     "earlier-settings",
     "earlier-reference-labels",
+    "retracted-uploads",
     "lost-retraction",
     "unconfirmed-retraction",
 ]

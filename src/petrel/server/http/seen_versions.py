@@ -146,8 +146,18 @@ class SeenVersionHandlers:
             fork = replace(fork, is_confirmed=states[signer] != "retired", lost_key=lost_key)
             retractions = await list_retractions(self.archive, snapshot) if fork.manifest else []
             is_lost = await self.store.run_transaction(
-                forks.record_lost_document, fork, snapshot.get(records.KEYS), self.rule, retractions
+                forks.record_lost_document,
+                fork,
+                snapshot.get(records.KEYS),
+                self.rule,
+                retractions,
+                signer,
             )
+            if not (is_lost or fork.is_confirmed) and (
+                recorded := self.store.snapshot.get(records.FORK)
+            ):
+                is_proof = (recorded.manifest, recorded.receipt) == (fork.manifest, fork.receipt)
+                fork = replace(fork, is_confirmed=is_proof)
         if is_lost:
             return True
         if not fork.is_confirmed:
