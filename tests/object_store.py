@@ -22,6 +22,12 @@ INSTALL_SCRIPT = Path(__file__).parents[1] / ".ci" / "install_conda_forge_packag
 START_TIMEOUT_SECONDS = 180
 BUCKET = "petrel-tests"
 ACCESS_KEY, READER_ACCESS_KEY, SECRET_KEY = "writer", "reader", "test-secret"
+NO_LIST_ACCESS_KEY = "no-list"
+PERMISSIONS = {
+    ACCESS_KEY: ["Admin"],
+    READER_ACCESS_KEY: ["Read", "List"],
+    NO_LIST_ACCESS_KEY: ["Read", "Write"],
+}
 
 
 def find_seaweedfs_binary() -> Path:
@@ -63,7 +69,7 @@ class ObjectStore:
         identities = [
             {"name": name, "credentials": [{"accessKey": name, "secretKey": SECRET_KEY}]}
             | {"actions": actions}
-            for name, actions in [(ACCESS_KEY, ["Admin"]), (READER_ACCESS_KEY, ["Read", "List"])]
+            for name, actions in PERMISSIONS.items()
         ]
         (self._directory / "s3.json").write_text(json.dumps({"identities": identities}))
         names = [

@@ -9,6 +9,10 @@ write of the key or the manifest likewise skipped what followed it.
 
 **Fix.** All comparisons precede all writes. The writes keep their order.
 
-**Cost.** A store that refuses the listing now gets no writes from the default task. It failed the status before too.
+**What failed.** The first fix let a refused listing end the step before the writes, and accepted that because the status fails meanwhile. A model that
+tested it with credentials that cannot list, which 0.5.0 did not need, had a version number reused after a rollback. The listing's error is now
+raised after the writes.
 
-**Test.** `test_failed_write_of_a_task_record_skips_no_comparison`.
+**Cost.** None.
+
+**Tests.** `tests/admin/test_read_only_witness.py`.

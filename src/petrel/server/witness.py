@@ -79,9 +79,16 @@ class Witness:
             return
         try:
             # Comparisons come first, so a store that refuses writes still reveals a loss.
-            replacements = await self._compare_copies()
+            replacements, listing_error = await self._compare_copies(), None
+            if self._needs_task_check and self._store.task == DEFAULT_TASK:
+                try:
+                    await self._check_lost_tasks()
+                except BucketError as error:
+                    listing_error = error  # No write depends on the listing.
             for replacement in filter(None, replacements):
                 await self._bucket.run_request(replacement)
+            if listing_error is not None:
+                raise listing_error
             self._needs_task_check = False
             self.has_failed = False
             self._bucket.errors.pop(self._store.task, None)
@@ -102,10 +109,7 @@ class Witness:
             (f"{name}.json", self._check_manifest, self._get_manifest),
         ]
         first_index = 0 if self._needs_task_check and not is_default else 1
-        replacements = [await self._compare_copy(*copy) for copy in copies[first_index:]]
-        if self._needs_task_check and is_default:
-            await self._check_lost_tasks()
-        return replacements
+        return [await self._compare_copy(*copy) for copy in copies[first_index:]]
 
     async def _read_object(self, name: str) -> tuple[bytes, str]:
         return await self._bucket.run_request(lambda bucket: bucket.read_object(name))
