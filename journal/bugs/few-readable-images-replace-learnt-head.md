@@ -30,7 +30,9 @@ file among 1,000 cost 0.09 in AUROC, because the fit then interpolated the label
 The limit is now 256 images, whose principal components span them anyway. Between 256 and about 1,000 remaining images, a head again loses
 what lies outside those components: 0.928 to 0.889 with 800. A prototype that adds the previous head's direction to fewer components kept 0.926.
 
-**Left open, and [fixed later](head-overfits-few-proxy-images.md) with that loss.** Each fit starts from the previous one, so the head slowly overfits the few labels. On
+That loss was [fixed later](head-overfits-few-proxy-images.md).
+
+**Open.** Each fit starts from the previous one, so the head slowly overfits the few labels. On
 synthetic images with noisy labels, its weights had moved by 1%, 9% and 17% of their norm after two
 rounds on 40, 200 and 600 images, and by 11%, 51% and 24% after 50. Before the fix, it was 94% and
 68% after two rounds on 40 and 200. A fixed earlier fit would end this drift, but a site with few

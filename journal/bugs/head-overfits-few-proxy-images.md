@@ -8,18 +8,14 @@ moved by half of their norm in 50 rounds of one teacher.
 **Causes.** The learnt head was reduced to the principal components of the remaining images. And each
 fit started from the previous one, so the stand-ins only delayed a fit of the few labels' noise.
 
-**Fix.**
-
-1. If most images are unreadable, the projection gets up to one more axis per finding, so it expresses
-   the teacher's head exactly. Loading a checkpoint that it cannot express rebuilds it.
-2. A checkpoint has each finding's residual variance from its last fit on many labels. With few labels,
-   the weights stay and only the level moves, until the residual variance has grown by the share that a
-   new fit would take from the noise (`teacher_fits.py`). From then on, the fits are as before.
+**Fix.** If most images are unreadable, the projection gets up to one more axis per finding, so it expresses
+the teacher's head exactly. Loading a checkpoint that it cannot express rebuilds it. The second cause is open.
 
 **Results.** `journal/experiments/unreadable_proxy_images.py` has 768 synthetic dimensions, a lasting
 error of 1 logit per label, and 20 rounds. The figures are mean AUROCs of three seeds. We ran no real images.
+The product is the column "Axes alone". The last two columns are the failed designs below, which the script no longer has.
 
-| Teacher | Remaining images | At first | Before | Axes alone | Both | Marginal likelihood |
+| Teacher | Remaining images | At first | Before | Axes alone | Axes and a kept head | Marginal likelihood |
 |---|---|---|---|---|---|---|
 | Constant | 200 of 2,000 | 0.788 | 0.793 | 0.793 | 0.788 | 0.799 |
 | | 300 | 0.788 | 0.755 | 0.801 | 0.788 | 0.796 |
@@ -39,22 +35,27 @@ error of 1 logit per label, and 20 rounds. The figures are mean AUROCs of three 
 | Any of them | All 2,000 | | 0.788 | 0.788 | 0.788 | 0.788 |
 
 On the test's images, the weights had moved by 11%, 51%, 48% and 24% after 50 rounds on 40, 200, 300 and
-600 images. The tests now allow 1% on 300 and 700 images.
+600 images.
 
-**What failed.** The last column needs no stored variance: it scales the stand-ins' weight to maximize the
+**What failed.** A *kept head* was committed, and removed again. A checkpoint had each finding's residual
+variance from its last fit on many labels. With few labels, only the level moved until that variance had grown
+by the share that a new fit would take from the noise. This assumes constant noise. A model that tested it let a
+noisy teacher (AUROC 0.55) become accurate (1.000) on 600 of 2,000 labels: the site stayed at 0.641, against 0.936
+before the change. The fall in noise hid the change of the weights. We did not try a second variance, from the
+new fit, because the mechanism risked 0.3 for a gain of at most 0.07.
+
+The last column needs no stored variance: it scales the stand-ins' weight to maximize the
 residuals' marginal likelihood. It ended the drift, but a head that has once fitted the noise makes a real
 change look like noise, so it stopped following an improving teacher.
 
 **Rejected, not measured.** Fitting only the teacher's changes would miss one that coincides with the loss
 of the images, such as a retraction.
 
-**Cost.** A site with all images and most labels gets the same heads. The fit of 14 findings on one core
-took 75 to 87 ms before and 88 to 96 ms after with 20,000 images, and 2.6 to 3.4 s against 2.7 to 3.4 s
-with 1,000,000, in five alternating runs. With 300 images, a wrong head's axis is unlearnt more slowly,
-which cost 0.03 after 20 rounds. A kept head forgoes up to 0.02 that new fits gained in dimensions beyond
-the first 256 components.
+**Cost.** A site with all images gets the same heads. With 300 images, a wrong head's axis is unlearnt more
+slowly, which cost 0.03 after 20 rounds.
 
-**Limits.** After a clear change of the teacher, or from 1,024 labels on, the head is as good as the
-remaining labels allow. A checkpoint of 0.5.0 has no variance until its next fit on many labels.
+**Open.** If the images are readable but the teacher withholds most labels, 20 rounds cost 0.055, 0.067 and 0.023
+in AUROC with 200, 300 and 800 of 2,000 labels, and 0.035 with 1,200 of 20,000. On few readable images the weights
+still drift, although the AUROC did not fall.
 
-**Tests.** `tests/learner/test_unreadable_proxy_images.py`.
+**Tests.** `tests/learner/test_unreadable_proxy_images.py`, with an expected failure for each open part.

@@ -1,21 +1,18 @@
 """The built-in learner's head after most proxy images have become unreadable.
 
-It prints the AUROC on new images of a site without labels, for each part of the fix, and the fit's
-CPU time. journal/bugs/head-overfits-few-proxy-images.md has the results.
+It prints the AUROC on new images of a site without labels, without and with the added axes.
+journal/bugs/head-overfits-few-proxy-images.md has the results.
 """
-
-import time
 
 import numpy as np
 from scipy.special import expit
 from scipy.stats import mannwhitneyu
 
 from petrel.learner import recipe
-from petrel.learner.teacher_fits import TeacherFit, update_teacher_fit
 from petrel.protocol.codes import NAN_CODE, encode_by_finding
 
 DIMENSION, SEED_COUNT, ROUND_COUNT = 768, 3, 20
-VARIANTS = ("before", "axes", "both")
+VARIANTS = ("before", "axes")
 WRONG_SHARES = {
     "constant": lambda index: 0,
     "withheld": lambda index: 0,
@@ -55,8 +52,9 @@ def run_site(seed: int, image_count: int, kept_count: int, scenario: str) -> lis
     projection = recipe.fit_projection(embeddings[rows])
     features = projection.project_embeddings(embeddings[rows])
     codes = [create_codes(index) for index in range(ROUND_COUNT + 1)]
-    first = update_fit(create_empty_fit(1), features, codes[0][rows], image_count - len(features))
-    first_head = projection.expand_head(first.head)
+    empty_head = np.full((features.shape[1], 1), np.nan)
+    head = fit_head(empty_head, features, codes[0][rows], image_count - len(features))
+    first_head = projection.expand_head(head)
     readable = embeddings if scenario == "withheld" else embeddings[:kept_count]
     aurocs = [measure_auroc(first_head)]
     for variant in VARIANTS:
@@ -64,38 +62,20 @@ def run_site(seed: int, image_count: int, kept_count: int, scenario: str) -> lis
         component_count = DIMENSION if len(readable) < 256 else 256
         projection = recipe.fit_projection(readable, component_count, kept_head)
         features = projection.project_embeddings(readable)
-        variances = first.residual_variances if variant == "both" else np.array([np.nan])
-        fit = TeacherFit(projection.reduce_head(first_head), variances)
+        head = projection.reduce_head(first_head)
         for each in codes[1:]:
-            fit = update_fit(fit, features, each[: len(readable)], image_count - len(readable))
-        aurocs.append(measure_auroc(projection.expand_head(fit.head)))
+            head = fit_head(head, features, each[: len(readable)], image_count - len(readable))
+        aurocs.append(measure_auroc(projection.expand_head(head)))
     return aurocs
 
 
-def create_empty_fit(finding_count: int) -> TeacherFit:
-    return TeacherFit(np.full((257, finding_count), np.nan), np.full(finding_count, np.nan))
-
-
-def update_fit(
-    fit: TeacherFit, features: recipe.Matrix, codes: recipe.Matrix, unreadable_count: int
-) -> TeacherFit:
-    return update_teacher_fit(fit, features, features, codes, "multilabel", unreadable_count)
-
-
-def time_fits(image_count: int) -> recipe.Matrix:
-    """Return the CPU seconds [run, (before, after)] of alternating fits of 14 findings."""
-    generator, seconds = np.random.default_rng(0), []
-    features = generator.normal(0, 1 / 16, (image_count, 257)).astype(np.float16)
-    features[:, -1] = 1
-    sample_features = features[recipe.sample_rows(image_count)].astype(np.float32)
-    codes, fit = encode_by_finding(generator.random((image_count, 14))).T, create_empty_fit(14)
-    for _ in range(5):
-        times = [time.process_time()]
-        recipe.fit_teacher_head(features, codes, fit.head, (codes == NAN_CODE).sum(axis=0))
-        times.append(time.process_time())
-        fit = update_teacher_fit(fit, features, sample_features, codes, "multilabel", 0)
-        seconds.append(np.diff([*times, time.process_time()]))
-    return np.round(seconds, 3)
+def fit_head(
+    head: recipe.Matrix, features: recipe.Matrix, codes: recipe.Matrix, unreadable_count: int
+) -> recipe.Matrix:
+    withheld_counts = np.count_nonzero(codes == NAN_CODE, axis=0)
+    return recipe.fit_teacher_head(
+        features, codes, head, withheld_counts, unreadable_count=unreadable_count
+    )
 
 
 if __name__ == "__main__":
@@ -103,5 +83,3 @@ if __name__ == "__main__":
         for counts in [(2000, 200), (2000, 300), (2000, 800), (20_000, 1200), (2000, 2000)]:
             aurocs = np.mean([run_site(seed, *counts, scenario) for seed in range(SEED_COUNT)], 0)
             print(scenario, *counts, aurocs.round(3), flush=True)
-    for count in (2000, 20_000, 1_000_000):
-        print(count, time_fits(count).T.tolist())

@@ -5,8 +5,6 @@ In an ordinal task, head k is P(class >= k | class >= k - 1), which is 1 for the
 head can follow that, but not the probability of a middle class, which rises and then falls.
 """
 
-from collections.abc import Callable
-
 import numpy as np
 from scipy.special import log_expit, softmax
 
@@ -86,14 +84,10 @@ def fit_teacher_heads(
     unreadable_count: int = 0,
 ) -> Matrix:
     """Like `recipe.fit_teacher_head`, for any label type."""
-    decode = get_target_decoder(label_type)
+    decode = _decode_ordinal_targets if label_type == "ordinal" else recipe.decode_targets
     return recipe.fit_teacher_head(
         proxy_features, codes, previous_head, withheld_counts, decode, unreadable_count
     )
-
-
-def get_target_decoder(label_type: LabelType) -> Callable[[Codes], tuple[Matrix, Matrix]]:
-    return _decode_ordinal_targets if label_type == "ordinal" else recipe.decode_targets
 
 
 def _decode_ordinal_targets(codes: Codes) -> tuple[Matrix, Matrix]:

@@ -18,7 +18,7 @@ from petrel.client.images.files import ImageError, ImageFile
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teachers.teacher import Teacher
 from petrel.learner.cache import OutputCache
-from petrel.learner.class_heads import compute_distributions, create_trainer
+from petrel.learner.class_heads import compute_distributions, create_trainer, fit_teacher_heads
 from petrel.learner.conversion import compute_backbone_digest, load_model
 from petrel.learner.heads import Heads, load_heads, save_heads
 from petrel.learner.labels import LabelTable
@@ -28,8 +28,8 @@ from petrel.learner.proxy_features import ProxyFeatures
 from petrel.learner.recipe import MIN_LABEL_COUNT, HeadTrainer, Matrix
 from petrel.learner.sources import ModelSource
 from petrel.learner.split import SplitRecord
-from petrel.learner.teacher_fits import TeacherFit, update_teacher_fit
 from petrel.learner.validation import compute_resampled_aurocs, has_both_classes
+from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
 
@@ -87,7 +87,7 @@ class HeadLearner:
         data = self._update_data(proxy_set.whole_set or proxy_set)
         if not data.is_voted.any():
             raise NoVoteError(NO_VOTE_WARNING)
-        head = data.trainer.fit_upload_head(self._get_teacher_fit(data).head)
+        head = data.trainer.fit_upload_head(self._get_teacher_head(data))
         probabilities = data.proxy.compute_probabilities(head, proxy_set.whole_set_rows)
         probabilities[:, ~data.is_voted] = np.nan
         return probabilities
@@ -95,13 +95,14 @@ class HeadLearner:
     def distill(self, teacher: Teacher) -> None:
         """A finding with few labels on readable images stays near its earlier fit."""
         data = self._update_data(teacher.proxy_set)
-        proxy, codes = data.proxy, teacher.codes[data.proxy.is_readable]
-        fit = update_teacher_fit(
-            self._get_teacher_fit(data),
-            *(proxy.features, proxy.sample_features, codes, proxy.label_type),
-            unreadable_count=len(teacher.codes) - len(codes),
+        proxy, previous_head = data.proxy, self._get_teacher_head(data)
+        codes = teacher.codes[proxy.is_readable]
+        counts = np.count_nonzero(codes == NAN_CODE, axis=0)
+        unreadable_count = len(teacher.codes) - len(codes)
+        head = fit_teacher_heads(
+            proxy.features, codes, proxy.label_type, previous_head, counts, unreadable_count
         )
-        self._heads = _fit_heads(data, fit)
+        self._heads = _fit_heads(data, head)
 
     def evaluate(self) -> DetailedEvaluation:
         data = self._get_data()
@@ -136,16 +137,14 @@ class HeadLearner:
     def _get_heads(self) -> Heads:
         if self._heads is None:
             data = self._get_data()
-            self._heads = _fit_heads(data, self._get_teacher_fit(data))
+            self._heads = _fit_heads(data, self._get_teacher_head(data))
         return self._heads
 
-    def _get_teacher_fit(self, data: TrainingData) -> TeacherFit:
+    def _get_teacher_head(self, data: TrainingData) -> Matrix:
         if self._heads is None:
-            head = np.full((data.proxy.features.shape[1], len(data.findings)), np.nan)
-            return TeacherFit(head, np.full(len(data.findings), np.nan))
-        heads = self._heads.select_findings(data.findings)
-        head = data.proxy.projection.reduce_head(heads.teacher_head)
-        return TeacherFit(head, heads.residual_variances)
+            return np.full((data.proxy.features.shape[1], len(data.findings)), np.nan)
+        head = self._heads.select_findings(data.findings).teacher_head
+        return data.proxy.projection.reduce_head(head)
 
     def _get_embedding_teacher_head(self) -> Matrix | None:
         return None if self._heads is None else self._heads.teacher_head
@@ -259,9 +258,7 @@ def _list_warnings(
     return warnings
 
 
-def _fit_heads(data: TrainingData, fit: TeacherFit) -> Heads:
-    heads = fit.head, data.trainer.fit_deployed_head(fit.head)
+def _fit_heads(data: TrainingData, teacher_head: Matrix) -> Heads:
+    heads = teacher_head, data.trainer.fit_deployed_head(teacher_head)
     teacher_head, deployed_head = map(data.proxy.projection.expand_head, heads)
-    return Heads(
-        data.findings, teacher_head, deployed_head, fit.residual_variances, data.proxy.label_type
-    )
+    return Heads(data.findings, teacher_head, deployed_head, data.proxy.label_type)

@@ -24,18 +24,16 @@ class Heads:
     findings: list[str]
     teacher_head: Matrix
     deployed_head: Matrix
-    residual_variances: Matrix
-    """Those of the `TeacherFit`."""
     label_type: LabelType = MULTILABEL
 
     def select_findings(self, findings: Sequence[str]) -> "Heads":
         """An added finding gets columns of NaN."""
         columns = [self.findings.index(f) if f in self.findings else -1 for f in findings]
-        teacher_head, deployed_head, variances = (
-            np.where(np.less(columns, 0), np.nan, array[..., columns])
-            for array in (self.teacher_head, self.deployed_head, self.residual_variances)
+        teacher_head, deployed_head = (
+            np.where(np.less(columns, 0), np.nan, head[:, columns])
+            for head in (self.teacher_head, self.deployed_head)
         )
-        return Heads(list(findings), teacher_head, deployed_head, variances, self.label_type)
+        return Heads(list(findings), teacher_head, deployed_head, self.label_type)
 
 
 def save_heads(heads: Heads, directory: Path, source: ModelSource, cache_directory: Path) -> None:
@@ -55,10 +53,7 @@ def load_heads(directory: Path, source: ModelSource) -> Heads:
                 f"{directory} was trained with another backbone or preprocessing; pass its "
                 "--model, or start again with another --agent-directory"
             )
-        findings = arrays["findings"].tolist()
-        # Checkpoints of release 0.5.0 and earlier lack the variances.
-        variances = arrays.get("residual_variances", np.full(len(findings), np.nan))
-        heads = Heads(findings, arrays["teacher_head"], arrays["deployed_head"], variances)
+        heads = Heads(arrays["findings"].tolist(), arrays["teacher_head"], arrays["deployed_head"])
         if "label_type" in arrays:  # Checkpoints of release 0.4.0 lack it.
             heads = replace(heads, label_type=arrays["label_type"].item())
         return heads
