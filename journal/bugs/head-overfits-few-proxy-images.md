@@ -41,7 +41,8 @@ On the test's images, the weights had moved by 11%, 51%, 48% and 24% after 50 ro
 variance from its last fit on many labels. With few labels, only the level moved until that variance had grown
 by the share that a new fit would take from the noise. This assumes constant noise. A model that tested it let a
 noisy teacher (AUROC 0.55) become accurate (1.000) on 600 of 2,000 labels: the site stayed at 0.641, against 0.936
-before the change. The fall in noise hid the change of the weights. We did not try a second variance, from the
+before the change and 0.935 after its removal.
+The fall in noise hid the change of the weights. We did not try a second variance, from the
 new fit, because the mechanism risked 0.3 for a gain of at most 0.07.
 
 The last column needs no stored variance: it scales the stand-ins' weight to maximize the

@@ -9,17 +9,22 @@ the first: 0.758 against 0.950. And beside 40 numbers of six digits, 360 padded 
 **Cause.** A file without an extension bypassed the check for a second one. A fraction's trailing
 zeros were not folded. A guess from the directory's shortest number decided which zeros were lost.
 
-**Fix.** That guess is deleted. A cell's candidates are the files that no other cell names exactly,
-and that differ from it only in letter case, Unicode composition, the extension or a number's format.
-It needs exactly one, unless it names a file exactly and is not a number as a spreadsheet saves it.
+**Fix.** That guess is deleted. Only a cell that is a number as a spreadsheet saves it may differ from its file
+in zeros, and none if another cell has kept its zeros. Its candidates are the files with that number that no
+other cell names. It needs exactly one. It gains no zeros if another number of its length has a file without
+them. If files change so that a running agent's table becomes ambiguous, it warns and keeps its loaded images.
 
-A candidate in a directory with other digits is refused, because no spreadsheet reformats that number.
-Before, `12/7` took `0012/007.png`, while `100/view.png` beside `0100/view.png` was skipped if another
-row had `7/view.png`. Nothing in one row tells those cases apart.
+**What failed.** The first fix compared the numbers of all cells and directories. Another model showed three
+regressions in exact tables. A deleted `3.1.png` took an unlisted `3.10.png` without a warning (AUROC 0.789
+against 0.930). One preview `7.jpg` beside the DICOM file `7` refused the table. And a deleted directory `100`
+beside `0100` stopped a running agent's votes. No spreadsheet alters such cells, so their digits are now exact, as
+in 0.5.0. `7.png` therefore no longer finds `0007.png`; it is skipped with the warning.
 
-**Limit.** If the image `100` is absent, an unlisted `0100.png` is its only candidate and is taken. The
-table and the files are the same as if a spreadsheet had removed the zero, and the guess that told them
-apart dropped the 360 rows.
+**Limit.** If the image `100` is absent, an unlisted `0100.png` is taken unless another row shows either
+evidence above. Beside `7` alone, the table and the files are the same as if a spreadsheet had removed the zero,
+and the guess that told them apart dropped the 360 rows. `test_absent_number_takes_no_padded_file` has the
+expected failure. Where padded and unpadded files have numbers of one length, the padded ones are skipped with
+the warning.
 
 **Rejected, not measured.** Refusing two rows of one file with opposite labels would miss the first
 case, and refuse a table with one row per reader.

@@ -223,6 +223,15 @@ def test_late_image_is_found_in_a_table_without_extensions(site):
     assert site.model.warnings == []
 
 
+def test_missing_image_with_two_candidates_does_not_stop_a_running_agent(site):
+    site.paths[0] = "70000"
+    site.restart_agent()
+    for name in ("070000.png", "0070000.png"):
+        (site.directory / name).touch()
+    site.distill_teacher()
+    assert "unreadable" in site.model.warnings[0]
+
+
 def test_restart_without_a_table_does_not_deploy_an_inverted_model(site):
     site.restart_agent()
     site.distill_teacher()

@@ -5,6 +5,7 @@ from petrel.learner.labels import read_label_table
 from petrel.learner.validation import compute_resampled_aurocs, select_validation_rows
 from petrel.protocol.ranking import compute_auroc_change_error, compute_ranking_scores
 from petrel.tables.options import ColumnOptions, TableError
+from tests.expected_failures import expect_failure
 from tests.learner.inputs import FINDINGS
 
 NAN = np.nan
@@ -126,10 +127,9 @@ def test_resamples_give_the_paired_error_of_delong_and_count_a_patient_once():
         ("1e+05", "1e+05.png"),
         ("1e+05", "1e+05"),
         ("Scans\\Ward\\B.PNG", "scans/ward/b.png"),
-        ("12/7", "12/007.png"),
+        ("12/7", "12/7.png"),
         ("3.1", "3.10.png"),
         ('"3,1"', "03.10"),
-        ("7.png", "0007.png"),
         ("\N{LATIN SMALL LETTER E WITH ACUTE}.png", "e\N{COMBINING ACUTE ACCENT}.png"),
     ],
 )
@@ -204,14 +204,49 @@ def test_absent_image_takes_no_file_of_another_row_with_its_number(
     assert paths == [str(tmp_path / absent), str(tmp_path / f"{present}.png")]
 
 
-def test_absent_image_takes_no_file_of_another_numbering(read_labels, tmp_path):
-    for name in ("7", "0100"):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "view.png").touch()
-    with pytest.raises(TableError, match=r"/100/view\.png' is absent.*/0100/view\.png"):
-        read_labels("path,Edema\n7/view.png,1\n100/view.png,0\n")
-    paths = read_labels("path,Edema\n0100/view.png,1\n100/view.png,0\n").paths
-    assert paths == [str(tmp_path / name / "view.png") for name in ("0100", "100")]
+@pytest.mark.parametrize(
+    ("cell", "file_name"),
+    [
+        ("100/view.png", "0100/view.png"),
+        ("3.1.png", "3.10.png"),
+        ("100.png", "0100.png"),
+        ("12/7", "12/007.png"),
+        ("0007", "7.png"),
+    ],
+)
+def test_text_cell_takes_no_file_with_other_digits(read_labels, tmp_path, cell, file_name):
+    (path := tmp_path / file_name).parent.mkdir(exist_ok=True)
+    path.touch()
+    assert read_labels(f"path,Edema\na.png,1\n{cell},0\n").paths[1] == str(tmp_path / cell)
+
+
+def test_exact_number_is_read_beside_its_preview(read_labels, tmp_path):
+    for name in ("7", "7.jpg"):
+        (tmp_path / name).touch()
+    assert read_labels("path,Edema\n7,1\n").paths == [str(tmp_path / "7")]
+
+
+@pytest.mark.parametrize("other_name", ["0003", "3.10"])
+def test_numbers_are_exact_if_another_cell_has_kept_its_zeros(read_labels, tmp_path, other_name):
+    for name in (other_name, "7", "0007", "0100.png"):
+        (tmp_path / name).touch()
+    paths = read_labels(f"path,Edema\n{other_name},1\n7,0\n100,1\n").paths
+    assert paths == [str(tmp_path / name) for name in (other_name, "7", "100")]
+
+
+@pytest.mark.parametrize(
+    ("other_name", "suffix"),
+    [
+        ("101", ""),
+        ("101", ".0"),
+        pytest.param("7", "", marks=expect_failure("the cell 100 may have lost a leading zero")),
+    ],
+)
+def test_absent_number_takes_no_padded_file(read_labels, tmp_path, other_name, suffix):
+    for name in (other_name, "0100"):
+        (tmp_path / f"{name}.png").touch()
+    paths = read_labels(f"path,Edema\n{other_name}{suffix},1\n100{suffix},0\n").paths
+    assert paths == [str(tmp_path / f"{other_name}.png"), str(tmp_path / f"100{suffix}")]
 
 
 def test_absent_image_does_not_take_the_file_of_another_row(read_labels, tmp_path):

@@ -32,6 +32,7 @@ from petrel.learner.validation import compute_resampled_aurocs, has_both_classes
 from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.label_types import MULTILABEL
 from petrel.tables.columns import format_names
+from petrel.tables.options import TableError
 
 NO_VOTE_WARNING = "No finding has enough training labels, so the site does not vote."
 
@@ -159,7 +160,11 @@ class HeadLearner:
         return self._data
 
     def _is_current(self, data: TrainingData, proxy_set: ProxySet) -> bool:
-        all_paths = data.resolve_paths() if data.is_unreadable.any() else []
+        try:
+            all_paths = data.resolve_paths() if data.is_unreadable.any() else []
+        except TableError as error:  # Files have changed, but the loaded images are still valid.
+            logger.warning("The unreadable private images stay skipped: %s", error)
+            all_paths = []
         paths = list(compress(all_paths, data.is_unreadable))
         return (
             data.proxy.is_current(proxy_set, self._get_embedding_teacher_head())

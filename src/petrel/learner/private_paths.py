@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -14,7 +14,7 @@ from petrel.tables.image_index import expand_exponent
 from petrel.tables.options import TableError
 
 PADDED_NUMBER = re.compile(r"^0*(\d+)([.,]0+)?(\.[a-z]+)?$")
-FRACTION = re.compile(r"^0*(\d+)[.,](\d*[1-9])(0*)(\.[a-z]+)?$")
+NUMBER = re.compile(r"0*(\d+)(?:[.,](?=\d)(\d*[1-9])?0*)?")
 SAVED_NUMBER = re.compile(r"(0|[1-9]\d*)([.,](0+|\d*[1-9]))?(e\+\d+)?")
 """As a spreadsheet or a data frame writes it, so it may have lost zeros."""
 ROUNDED_NUMBER = re.compile(r"(?i)[1-9]([.,]\d+)?e\+\d+")
@@ -28,13 +28,20 @@ def join_paths(directory: Path, cells: Sequence[str]) -> list[str]:
 def resolve_paths(directory: Path, cells: Sequence[str]) -> list[str]:
     """Return each cell's file, or its path if it has no candidate. Raises TableError.
 
-    A cell's candidates are the files that no other cell names exactly, and that differ from it only
-    in letter case, Unicode composition, the extension or a number's format. It needs exactly one,
-    unless it names a file exactly and is no SAVED_NUMBER.
+    A cell that names no file may differ from one in letter case, Unicode composition or the
+    extension. Only a SAVED_NUMBER may differ in its zeros, unless another cell has kept its own.
+    It needs exactly one candidate, among the files that no other cell names exactly.
     """
     paths = join_paths(directory, cells)
     exact_files = [path if _is_file(path) else _add_image_suffix(path) for path in paths]
     named_files, list_directory = set(exact_files), cache(_index_directory)
+    numbers = _select_saved_numbers(cells)
+    number_index = _index_numbers(directory) if numbers else {}
+    unpadded_lengths = {
+        len(number)
+        for number in numbers.values()
+        if any(len(stem) == len(number) for stem, _ in number_index.get(number, []))
+    }
 
     @cache
     def find_entries(path: str) -> list[str]:
@@ -42,14 +49,17 @@ def resolve_paths(directory: Path, cells: Sequence[str]) -> list[str]:
         if not name:
             return [path]
         parents = [parent] if os.path.isdir(parent or ".") else find_entries(parent)  # noqa: PTH112
-        keys = dict.fromkeys(map(_fold_entry_name, [name, expand_exponent(name)]))
-        return [e for each in parents for key in keys for e in list_directory(each).get(key, [])]
+        return [e for each in parents for e in list_directory(each).get(fold_name(name), [])]
 
     def resolve_path(cell: str, path: str, exact_file: str | None) -> str:
-        parent, name = os.path.split(path)
-        if exact_file and not SAVED_NUMBER.fullmatch(cell if exact_file == path else name):
-            return exact_file
-        files = [each for each in find_entries(path) if each not in named_files and _is_file(each)]
+        entries = [] if exact_file else find_entries(path)
+        if number := numbers.get(cell):
+            matches = number_index.get(number, [])
+            is_padded = not exact_file and all(len(stem) > len(number) for stem, _ in matches)
+            # If the cell 101 has the file 101, then 0100 is no file of the cell 100.
+            if not (is_padded and len(number) in unpadded_lengths):
+                entries = [*entries, *(each for stem, each in matches if stem not in numbers)]
+        files = [each for each in entries if each not in named_files and _is_file(each)]
         if exact_file:
             files = [exact_file, *(each for each in files if not Path(each).samefile(exact_file))]
         if len(files) > 1:
@@ -57,15 +67,9 @@ def resolve_paths(directory: Path, cells: Sequence[str]) -> list[str]:
                 f"both {files[0]!r} and {files[1]!r} fit {path!r}; write each path exactly, with "
                 "its extension, or with './' before a number that has none"
             )
-        if not files and ROUNDED_NUMBER.fullmatch(expand_exponent(name)):
+        if not files and ROUNDED_NUMBER.fullmatch(expand_exponent(cell)):
             raise TableError(
                 f"{path!r} is a number that has lost digits; save the column of paths as text"
-            )
-        # No spreadsheet reformats a directory's number, so it may be another patient's.
-        if files and fold_name(os.path.split(files[0])[0]) != fold_name(parent):
-            raise TableError(
-                f"{path!r} is absent, and the directory of {files[0]!r} has other digits; write "
-                "each directory exactly, or delete the row"
             )
         return files[0] if files else path
 
@@ -76,21 +80,40 @@ def _is_file(path: str) -> bool:
     return os.path.isfile(path)  # noqa: PTH113
 
 
-def _fold_entry_name(name: str) -> str:
-    """A fraction keeps its trailing zeros, because the cell 3.10 does not stand for 3.1."""
-    return FRACTION.sub(r"\1.\2\3\4", PADDED_NUMBER.sub(r"\1\3", fold_name(name)))
+def _normalize_number(text: str) -> str | None:
+    """Return `text` without leading zeros and a fraction's trailing ones, if it is a NUMBER."""
+    match = NUMBER.fullmatch(text)
+    return ".".join(filter(None, match.groups())) if match else None
+
+
+def _select_saved_numbers(cells: Sequence[str]) -> dict[str, str]:
+    """Return the normalized number of each cell that may have been reformatted."""
+    numbers = {cell: n for cell in cells if (n := _normalize_number(expand_exponent(cell)))}
+    return numbers if all(map(SAVED_NUMBER.fullmatch, numbers)) else {}
+
+
+def _list_entries(directory: str) -> Iterator[tuple[str, str]]:
+    """Yield each entry's name and path, and an image's stem and path too."""
+    with suppress(OSError, ValueError):
+        for name in sorted(os.listdir(directory or ".")):  # noqa: PTH208
+            yield name, (path := os.path.join(directory, name))  # noqa: PTH118
+            if name.lower().endswith(IMAGE_SUFFIXES):
+                yield name.rpartition(".")[0], path
 
 
 def _index_directory(directory: str) -> dict[str, list[str]]:
-    """Return the entries' paths by each folded name that a table may have for them."""
     entries = defaultdict(list)
-    with suppress(OSError, ValueError):
-        for name in sorted(os.listdir(directory or ".")):  # noqa: PTH208
-            keys = {_fold_entry_name(name)}
-            if name.lower().endswith(IMAGE_SUFFIXES):
-                keys.add(_fold_entry_name(name.rpartition(".")[0]))
-            for key in keys | {FRACTION.sub(r"\1.\2\4", each) for each in keys}:
-                entries[key].append(os.path.join(directory, name))  # noqa: PTH118
+    for name, path in _list_entries(directory):
+        entries[fold_name(name)].append(path)
+    return entries
+
+
+def _index_numbers(directory: Path) -> dict[str, list[tuple[str, str]]]:
+    """Return the entries' stems and paths by normalized number. Paths are as of `join_paths`."""
+    entries = defaultdict(list)
+    for stem, path in _list_entries(os.fspath(directory)):
+        if number := _normalize_number(stem):
+            entries[number].append((stem, os.fspath(Path(path))))
     return entries
 
 
