@@ -8,6 +8,7 @@ import click
 from petrel.cli.client_support import ProgressPrinter
 from petrel.cli.options import json_option, print_json
 from petrel.cli.paths import LocalPath, write_output_file
+from petrel.client.agent.consistent_reads import read_consistently
 from petrel.client.images.files import ImageFile, classify_files, format_listing
 from petrel.learner import require_learner_extra
 
@@ -32,7 +33,7 @@ def predict(best_directory: Path, image_directory: Path, output_path: Path, as_j
     with require_learner_extra():
         from petrel.learner.scoring import load_exported_model, write_score_table
 
-    model, findings = load_exported_model(best_directory)
+    model, findings = read_consistently(best_directory, lambda: load_exported_model(best_directory))
     image_ids, skipped_names = classify_files(image_directory)
     if skipped_names:
         click.echo(

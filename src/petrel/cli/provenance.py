@@ -7,6 +7,7 @@ import click
 
 from petrel.cli.options import json_option, print_json
 from petrel.cli.paths import LocalPath
+from petrel.client.agent.consistent_reads import read_consistently
 from petrel.client.agent.provenance import TrustedKeys, verify_provenance
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.tasks import DEFAULT_TASK
@@ -37,7 +38,9 @@ def verify_directory(directory: Path, credentials_path: Path | None, as_json: bo
     if credentials_path:
         credentials = read_credentials(credentials_path)
         keys = TrustedKeys(credentials.ca_certificate, credentials.signing_public_keys)
-    record, unlisted_files = verify_provenance(directory, keys)
+    record, unlisted_files = read_consistently(
+        directory, lambda: verify_provenance(directory, keys)
+    )
     fingerprint = (keys or record.origin.keys).compute_fingerprint()
     versions = [each.version for each in record.teachers if each.has_manifest]
     indexes = [each.proxy_images.index_sha256 for each in record.teachers if each.proxy_images]
