@@ -15,5 +15,6 @@ had passed. A site that preferred the cluster's would return to withdrawn images
 
 **Limit.** A node whose clock is ahead by more than the time between the two commands has the same
 effect. Repeating `set-images` after that time ends it.
+`test_lost_statement_of_a_node_whose_clock_was_ahead_is_superseded` is the expected failure.
 
 **Test.** `test_lost_statement_of_an_operator_whose_clock_was_ahead_is_superseded`.

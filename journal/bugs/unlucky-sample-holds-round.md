@@ -27,7 +27,7 @@ The last two publish a version that withholds the round's labels, as a complete 
 | Pass an upload whose site passed on the previous part | Rejected: which sites pass is deliberately never stored, and whole rounds would still stall |
 | Let `round abandon` skip the part | Rejected: it needs an operator in every cycle, and discards receipts |
 
-A round with a failed screening and fewer than `round.min_uploads` plus the fault budget uploads still waits, because it cannot be told from one that faulty sites have filled. `round close` ends it.
+A round with a failed screening and fewer than `round.min_uploads` plus the fault budget uploads still waits, because it cannot be told from one that faulty sites have filled. `round close` ends it. `test_sample_without_a_positive_closes_a_round_below_the_minimum_plus_the_budget` is the expected failure.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 """A close waits for the labels that late sites can save, but never for ever."""
 
+from contextlib import suppress
 from datetime import timedelta
 
 import numpy as np
@@ -14,6 +15,7 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.admin.test_round_quorum import wait_for_coverage, wait_past_deadline
+from tests.expected_failures import expect_failure, require_setup
 
 pytestmark = pytest.mark.slow
 
@@ -107,6 +109,26 @@ def test_sample_on_which_no_sites_agree_holds_no_round_open(tmp_path, image_frac
         network.operator.resume_rounds()
         assert wait_for_coverage(network, number) == [0 if is_whole else coverage]
         assert network.publish_votes(expit(signal + noise), site_indices) == [coverage]
+
+
+@expect_failure("too few failed uploads cannot be told from those of faulty sites")
+def test_sample_without_a_positive_closes_a_round_below_the_minimum_plus_the_budget(tmp_path):
+    generator, min_uploads = np.random.default_rng(0), 12
+    site_indices = range(min_uploads + FAULT_BUDGET - 1)
+    noise = generator.normal(0, 0.3, (SITE_COUNT, IMAGE_COUNT, 1))
+    signal = generator.normal(-2, 2, (IMAGE_COUNT, 1))
+    settings = {"round.image_fraction": 0.5, "round.min_uploads": min_uploads}
+    with require_setup(), start_cluster(tmp_path, 1, settings) as cluster:
+        network = Network(cluster)
+        assert all(network.publish_votes(expit(signal + noise), site_indices))
+        number = network.upload_votes(expit(noise - 7), site_indices)
+        network.operator.resume_rounds()
+        with suppress(AssertionError):  # The wait times out if the round stays open.
+            wait_until(
+                lambda: network.operator.get_round(number).closed_at, timeout=5 * WINDOW_SECONDS
+            )
+        state = network.operator.get_round(number).state
+    assert state != "open"
 
 
 def test_counts_of_all_sites_use_the_fault_budget_of_all_sites(tmp_path):

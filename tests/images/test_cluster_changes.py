@@ -6,13 +6,16 @@ from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from petrel.cli import proxy_image_sources
 from petrel.client.images.directory import fetch_signed_index
+from petrel.client.operator import OperatorClient
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.agent.test_modes import add_download_only_sites
 from tests.client.network import SiteShell
+from tests.expected_failures import expect_failure, require_setup
 from tests.images.image_sources import create_set, read_files, write_png
 from tests.images.published_set import publish_set
 from tests.images.test_fetch import FIRST_ID, SECOND_ID
@@ -140,14 +143,14 @@ def test_restarted_download_only_agent_uses_the_newest_set_that_it_has_fetched(t
         assert run_agent() == ["Edema", "Mass", "Nodule"]
 
 
-@pytest.mark.slow
-def test_lost_statement_of_an_operator_whose_clock_was_ahead_is_superseded(tmp_path):
-    with publish_set(tmp_path) as published:
-        network, path, backup = published.network, tmp_path / "site" / "images", tmp_path / "backup"
+def fetch_after_lost_statement(directory, target, name, replacement):
+    """Return the downloads of one changed image's index. The patch applies to the lost one."""
+    with require_setup(), publish_set(directory) as published:
+        network, backup = published.network, directory / "backup"
+        path = directory / "site" / "images"
         published.run_operator("backup", "create", backup)
         with pytest.MonkeyPatch.context() as patch:
-            clock = SimpleNamespace(now=lambda _: datetime.now(UTC) + timedelta(days=1))
-            patch.setattr(proxy_image_sources, "datetime", clock, raising=False)
+            patch.setattr(target, name, replacement, raising=False)
             published.sign_images()
         published.fetch_images(path)
         lose_every_disk(network)
@@ -156,4 +159,23 @@ def test_lost_statement_of_an_operator_whose_clock_was_ahead_is_superseded(tmp_p
         write_png(published.source / SECOND_ID, 1000)
         published.pack_images()
         published.sign_images()
-        assert published.fetch_images(path)["downloaded_count"] == 1
+        return published.fetch_images(path)["downloaded_count"]
+
+
+@pytest.mark.slow
+def test_lost_statement_of_an_operator_whose_clock_was_ahead_is_superseded(tmp_path):
+    clock = SimpleNamespace(now=lambda _: datetime.now(UTC) + timedelta(days=1))
+    assert fetch_after_lost_statement(tmp_path, proxy_image_sources, "datetime", clock) == 1
+
+
+@pytest.mark.slow
+@expect_failure("sites use the statement with the latest signed_at, which is one node's time")
+def test_lost_statement_of_a_node_whose_clock_was_ahead_is_superseded(tmp_path):
+    get_current_round = OperatorClient.get_current_round
+
+    def get_round_with_future_time(client):
+        current = get_current_round(client)
+        return replace(current, server_time=current.server_time + timedelta(days=1))
+
+    patch = OperatorClient, "get_current_round", get_round_with_future_time
+    assert fetch_after_lost_statement(tmp_path, *patch) == 1
