@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from petrel.aggregation import Aggregator
+from petrel.aggregation.statistics import Group
+from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.test_raw_predictions import combine_rounds
 from tests.aggregation.vote_histories import find_wrong_labels
 
@@ -119,3 +122,51 @@ def test_honest_scattered_sites_that_score_all_types_keep_most_labels_trusted():
     logits[:15] += rng.normal(0, 3, (15, IMAGE_COUNT))
 
     check_versions(logits, 0, 0.7, max_wrong_share=0)
+
+
+@pytest.mark.parametrize(
+    ("type_site_counts", "shared_image_count"), [((19, 19, 41), 0), ((19, 20, 20, 20), 900)]
+)
+def test_images_with_many_votes_do_not_hide_dominant_colluders_on_the_others(
+    type_site_counts, shared_image_count
+):
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 21, type_site_counts, 0.3)
+    shared_logits = logits[21:, :shared_image_count]
+    shared_logits[:] = rng.normal(np.nanmean(shared_logits, axis=0), 0.3, shared_logits.shape)
+    logits[15:21] += rng.normal(0, 1, IMAGE_COUNT)
+    logits[:15] += rng.choice([-4, 4], IMAGE_COUNT)
+
+    check_versions(logits, 15, 0.5, max_wrong_share=0)
+
+
+def generate_logits_with_scanned_generalists():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 46, (39, 39, 38, 38), 0.2)[:, :2000]
+    logits[30:46] += rng.normal(0, 2, 2000) * np.isfinite(logits[46])
+    logits[:30] += rng.choice([-8, 8], 2000)
+    return logits
+
+
+def test_honest_sites_that_the_scan_finds_do_not_lift_the_limit_of_colluders():
+    check_versions(generate_logits_with_scanned_generalists(), 30, 0.9, max_wrong_share=0)
+
+
+def test_statistics_record_exempt_sites_for_a_replay():
+    votes = expit(generate_logits_with_scanned_generalists())[..., None]
+    aggregator = Aggregator(*votes.shape, secret=SECRET)
+
+    aggregator.combine_round(dict(enumerate(votes)))
+
+    assert (aggregator.statistics.sites["group"] == Group.EXEMPT).any()
+    pairs = np.argwhere(aggregator.statistics.was_found_by_scan).tolist()
+    assert list(map(tuple, pairs)) == sorted(aggregator.excluded_until)
+
+
+def test_image_type_whose_voters_all_seem_correlated_has_no_wrong_labels():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 50, (37, 113), 1)
+    logits[30:50] += rng.normal(0, 1, IMAGE_COUNT)
+    logits[:30] += rng.choice([-8, 8], IMAGE_COUNT)
+
+    check_versions(logits, 30, 0.9)

@@ -20,6 +20,7 @@ from petrel.aggregation.corroboration import find_corroborated_sites
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.distributions import measure_max_raised_codes, measure_vote_spread
 from petrel.aggregation.dominant_sites import (
+    HARMFUL_SCATTER_CODES,
     HARMLESS_DEVIATION_CODES,
     is_dominant,
     limit_dominant_sites,
@@ -46,6 +47,7 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     Group,
     SiteStatistics,
+    select_limited_sites,
 )
 from petrel.aggregation.tracking import CalibratedSample
 from petrel.protocol.codes import Codes
@@ -126,6 +128,7 @@ def analyze_finding(
         inputs.fault_budgets[0],
         calibrated.window.width,
     )
+    ungrouped_weights = weights
     if inputs.settings.enable_collusion_filter:
         residuals = weighting.Residuals(
             codes, center_codes, calibrated.window, calibration.importances
@@ -142,18 +145,29 @@ def analyze_finding(
             factors = factors.clip(min=calibrated.scatter / max(calibration.deviation, 1))
         sites["group"][is_in_correlated_group] = Group.CORRELATED
         categories[is_in_correlated_group & (factors < 1 / 2)] = Category.CORRELATED_GROUP
-        weights *= factors
+        weights = weights * factors
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
-    sites["category"][:, 0] = categories
     is_flat = find_uninformed_sites(scores) & inputs.settings.enable_screening
     sites["is_flat"][:, 0] = is_flat & (priors > 0)
-    sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
+    sites["prior"][:, 0] = priors
+    # A common image type can be the only covered one, while the others have trusted labels too.
+    [cell_quorum] = inputs.get_cell_quorums([len(counted_codes)])
+    has_quorum = count_votes(sample.votes, priors > 0) >= cell_quorum
+    is_examined = calibrated.is_covered | has_quorum
     if inputs.settings.enable_collusion_filter:
         sites["group"][:, 0] = limit_dominant_sites(
-            inputs, codes, center_codes, calibrated.is_covered, calibration, sites[:, 0]
+            inputs, codes, center_codes, is_examined, calibration, sites[:, 0]
         )
+    is_limited = select_limited_sites(sites["group"][:, 0])
+    is_harmful = is_limited & (calibration.scatters > HARMFUL_SCATTER_CODES)
+    if _has_dominant_limited_sites(inputs, sample, priors, is_harmful, is_examined):
+        # Their pull on the centers gives the other sites a shared error, which is no collusion.
+        weights = np.where(is_limited, weights, ungrouped_weights)
+        categories[~is_limited & (categories == Category.CORRELATED_GROUP)] = Category.ELIGIBLE
+    sites["category"][:, 0] = categories
+    sites["weight"][:, 0] = _round_weights(secret, inputs, weights)
     parent_state = sample.parent_state
-    if _has_dominant_limited_sites(inputs, sample, sites, calibrated.is_covered):
+    if _has_dominant_limited_sites(inputs, sample, priors, is_limited, is_examined):
         # They also keep unverified centers far from the votes, which is no move of the votes.
         parent_state = parent_state * select_previously_trusted_cells(parent_state)
         if calibrated.deviation > HARMLESS_DEVIATION_CODES:
@@ -345,18 +359,22 @@ def _calibrate_sites(
 
 
 def _has_dominant_limited_sites(
-    inputs: RoundInputs, sample: FindingSample, sites: NDArray[Any], is_covered: Mask
+    inputs: RoundInputs,
+    sample: FindingSample,
+    priors: NDArray[np.int64],
+    is_limited: Mask,
+    is_examined: Mask,
 ) -> bool:
-    """Return whether the limited sites have nearly half of the votes on the `is_covered` images.
+    """Return whether `is_limited` [site] have nearly half of the votes on `is_examined` [image].
 
     They can then make all other votes seem to scatter, which would widen the window and the
     support test's radius.
     """
-    is_counted, is_limited = sites["prior"][:, 0] > 0, sites["group"][:, 0] != Group.NONE
+    is_counted = priors > 0
     if not is_limited.any() or is_counted.sum() < inputs.trusted_vote_counts[0]:
         return False
     limited_counts, counts = (
-        count_votes(sample.votes, mask)[is_covered] for mask in (is_limited, is_counted)
+        count_votes(sample.votes, mask)[is_examined] for mask in (is_limited, is_counted)
     )
     return is_dominant(limited_counts, counts)
 
@@ -369,7 +387,7 @@ def _refit_deviation(
     sites: NDArray[Any],
 ) -> Calibration | None:
     """Like `_calibrate_sites`, with the consensus and the deviation of the unlimited sites."""
-    weights = screening.priors * (sites["group"][:, 0] == Group.NONE)
+    weights = screening.priors * ~select_limited_sites(sites["group"][:, 0])
     screening = screening._replace(fit=scores.fit_consensus(weights))
     if (calibration := _calibrate_sites(inputs, sample, scores, screening)) is None:
         return None

@@ -1,4 +1,4 @@
-"""Faulty sites are *dominant* if they have nearly half of the votes on the best covered images.
+"""Faulty sites are *dominant* if they have nearly half of the votes on some images.
 
 That happens where each honest site scores only some images. They must then be limited, and alone:
 a majority has no limit. All of this reads only the secret sample.
@@ -24,13 +24,16 @@ HARMLESS_DEVIATION_CODES = 16
 In a narrower one, they would keep most labels provisional."""
 MAX_SCATTER_RATIO = 2
 """A site is *scattered* beyond this multiple of the median site's scatter."""
+HARMFUL_SCATTER_CODES = 32
+"""Dominant sites that scatter further make an image type's other voters seem to collude. Those then
+keep their weights, and are exempt from the collusion scan's limit if it would make a majority."""
 
 
 def limit_dominant_sites(
     inputs: RoundInputs,
     votes: Codes,
     center_codes: Integers,
-    is_covered: Mask,
+    is_examined: Mask,
     calibration: Calibration,
     sites: NDArray[Any],
 ) -> Codes:
@@ -38,9 +41,10 @@ def limit_dominant_sites(
 
     Colluders with independent errors form no correlated group, so scattered sites are candidates
     too. And the colluders' pull on the centers can make an image type's honest sites a correlated
-    group. So if the candidates have a majority of a covered image's calibrated `votes`
+    group. So if the candidates have a majority of an `is_examined` image's calibrated `votes`
     [site, image], only the fault budget of them is limited: those with the most influence on
-    `center_codes` [image], including ties. The collusion scan's limits stay.
+    `center_codes` [image], including ties. The collusion scan's limits stay, unless they would
+    still make a majority and so lift the limit of dominant sites beyond HARMFUL_SCATTER_CODES.
     """
     groups: Codes = sites["group"]
     budget, is_counted = inputs.fault_budgets[0], sites["prior"] > 0
@@ -48,16 +52,26 @@ def limit_dominant_sites(
     is_limited = is_counted & ((groups != Group.NONE) | (calibration.scatters > max_scatter))
     if not is_limited.any() or is_counted.sum() < inputs.trusted_vote_counts[0]:
         return groups
-    vote_counts = count_votes(votes, is_counted)[is_covered]
-    if budget * len(vote_counts) <= MIN_DOMINANT_SHARE * vote_counts.sum():
+    vote_counts = count_votes(votes, is_counted)[is_examined]
+    can_dominate = MIN_DOMINANT_SHARE * vote_counts < budget
+    if can_dominate.mean() <= MIN_DOMINATED_IMAGE_SHARE:
         return groups
     rows = np.flatnonzero(is_limited)
-    has_voted = votes[rows][:, is_covered] != NAN_CODE
+    has_voted = votes[rows][:, is_examined] != NAN_CODE
     if (2 * has_voted.sum(axis=0) >= vote_counts).any():
-        residuals = (votes[rows][:, is_covered] - center_codes[is_covered]) * has_voted
+        residuals = (votes[rows][:, is_examined] - center_codes[is_examined]) * has_voted
         influences = _measure_influences(residuals)
-        excess_rows = rows[influences < np.sort(influences)[-budget:][0]]
-        is_limited[excess_rows] = groups[excess_rows] == Group.CONCENTRATED
+        is_influential = influences >= np.sort(influences)[-budget:][0]
+        is_scanned = ~is_influential & (groups[rows] == Group.CONCENTRATED)
+        is_limited[rows] = is_influential | is_scanned
+        has_majority = 2 * has_voted[is_limited[rows]].sum(axis=0) >= vote_counts
+        is_harmful = is_influential & (calibration.scatters[rows] > HARMFUL_SCATTER_CODES)
+        if has_majority.mean() > MIN_DOMINATED_IMAGE_SHARE and is_dominant(
+            has_voted[is_harmful].sum(axis=0), vote_counts
+        ):
+            groups = np.asarray(np.maximum(groups, Group.CORRELATED.value) * is_limited, np.uint8)
+            groups[rows[is_scanned]] = Group.EXEMPT
+            return groups
     if not is_dominant(has_voted[is_limited[rows]].sum(axis=0), vote_counts):
         return groups
     return np.asarray(np.maximum(groups, Group.CORRELATED.value) * is_limited, np.uint8)

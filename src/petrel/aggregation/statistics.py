@@ -71,6 +71,12 @@ class Group(IntEnum):
     """The sites share an error on the sample."""
     CONCENTRATED = 2
     """The collusion scan found that the sites move together on few images."""
+    EXEMPT = 3
+    """Like CONCENTRATED, but without a limit in this round. See `limit_dominant_sites`."""
+
+
+def select_limited_sites(groups: NDArray[np.uint8]) -> Mask:
+    return np.isin(groups, (Group.CORRELATED, Group.CONCENTRATED))
 
 
 class FindingParameters(msgspec.Struct, frozen=True):
@@ -141,8 +147,14 @@ class SiteStatistics:
     def is_in_limited_correlated_group(self) -> Mask:
         """A majority has no limit, so correlated groups that would complete one are left out."""
         groups = self.sites["group"] * (self.weights > 0)
-        is_minority = 2 * np.count_nonzero(groups, axis=0) < np.count_nonzero(self.weights, axis=0)
+        is_minority = 2 * select_limited_sites(groups).sum(axis=0) < np.count_nonzero(
+            self.weights, axis=0
+        )
         return np.asarray((groups == Group.CORRELATED) & is_minority)
+
+    @property
+    def was_found_by_scan(self) -> Mask:
+        return np.isin(self.sites["group"], (Group.CONCENTRATED, Group.EXEMPT))
 
     @cached_property
     def voters(self) -> list[FindingVoters]:

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 from petrel.aggregation.collusion_scan.scan import MIN_GROUP_SIZE
-from petrel.aggregation.statistics import Group
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Closure
@@ -90,6 +89,6 @@ class RoundDetailsReader:
             except LostFileError:
                 return sorted(pairs)
             site_indices = list_uploader_indices(snapshot, number)
-            cells = np.argwhere(statistics.sites["group"] == Group.CONCENTRATED).tolist()
+            cells = np.argwhere(statistics.was_found_by_scan).tolist()
             pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
         return sorted(pairs)
