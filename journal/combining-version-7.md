@@ -13,6 +13,10 @@ Version 7 only fixes bugs. Each has its own entry:
 - [Split votes got labels near 1](bugs/split-votes-get-labels-near-1.md)
 - [A frozen class returned after an upgrade](bugs/frozen-class-returns-after-upgrade.md)
 - [The longest step exceeded the guarantee](bugs/longest-step-exceeds-guarantee.md)
+- [A common image type hid dominant colluders](bugs/common-image-type-hides-colluders.md)
+- [Held centers widened the window](bugs/held-centers-widen-the-window.md)
+
+[A constant offset keeps labels provisional](bugs/constant-offset-keeps-labels-provisional.md) is a cost of this version, and stays open.
 
 ## What it costs
 

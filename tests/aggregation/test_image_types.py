@@ -163,6 +163,17 @@ def test_statistics_record_exempt_sites_for_a_replay():
     assert list(map(tuple, pairs)) == sorted(aggregator.excluded_until)
 
 
+@pytest.mark.parametrize(("offset", "scatter"), [(5, 0.7), (-6, 0.4)])
+def test_trusted_labels_do_not_drift_to_a_constant_offset(offset, scatter):
+    logits = generate_logits(np.random.default_rng(0), 15, [17] * 5, scatter)[:, :2000]
+    honest_votes = expit(logits)
+    logits[:15] += offset
+
+    for labels in combine_rounds([honest_votes] * 3 + [expit(logits)] * 80):
+        assert np.isfinite(labels).mean() > 0.95
+        assert find_wrong_labels(labels, honest_votes[15:]).sum() <= 0.01 * len(labels)
+
+
 def test_image_type_whose_voters_all_seem_correlated_has_no_wrong_labels():
     rng = np.random.default_rng(0)
     logits = generate_logits(rng, 50, (37, 113), 1)

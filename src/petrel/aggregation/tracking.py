@@ -25,6 +25,7 @@ from petrel.aggregation.calibration import (
 from petrel.aggregation.cell_windows import Radii
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.coverage import Coverage
+from petrel.aggregation.guards import RAW_GUARD_RADIUS
 from petrel.aggregation.hard_votes import detect_hard_votes
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats, Mask, apply_tables
@@ -51,6 +52,13 @@ FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 the upper bound outweigh all others once their share exceeds it."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, in deviations."""
+MIN_OPPOSING_SHARE = 2 / 3
+"""Of a cell's votes beyond the fault budget. If more oppose a center's return, a guard lets only
+the rest pull it back, and the noise disperses such centers. One is *held* if only the raw guard
+does that."""
+HELD_DISTANCE_SHARE = 1 / 2
+"""The share of a held center's distance that counts as a move. That distance grows with the window,
+so with 1 they would widen each other. See journal/bugs/held-centers-widen-the-window.md."""
 MIN_GAIN, LEARNING_GAINS = 1 / 16, (0.2, 0.15)
 """With and without convergence, up to these gains only one step's noise must be small, not its
 accumulation. They keep a flat teacher learning."""
@@ -181,11 +189,26 @@ class CalibratedSample:
 
     def _measure_move(self, parent_state: State) -> float:
         """Return the distance in codes from the parent's centers, less what faulty sites cause."""
-        distances = (self.centers - get_centers(parent_state))[
+        parent_centers = get_centers(parent_state).clip(min=0)
+        factors = np.where(self._select_held_centers(parent_centers), HELD_DISTANCE_SHARE, 1)
+        distances = (factors * (self.centers - parent_centers))[
             self.is_covered & (parent_state != 0)
         ]
         squared_distance = np.square(distances / (1 << CENTER_BITS)).sum() / max(len(distances), 1)
         return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (self.deviation**2 + 1), 0))
+
+    def _select_held_centers(self, parent_centers: Integers) -> Mask:
+        """Return [image]: whether only the uncalibrated votes oppose `parent_centers`' return."""
+        tile, budget = self.tile, self.inputs.fault_budgets[0]
+
+        def select_opposed_centers(tables: Codes) -> Mask:
+            sampled = SampledVotes(self.votes, tables[:, 0], tile.statistics.voters[0].counted)
+            sums = sampled.compute_sums(parent_centers, Window(RAW_GUARD_RADIUS, RAW_GUARD_RADIUS))
+            counts = np.where(self.centers < parent_centers, sums.above_counts, sums.below_counts)
+            is_opposed = counts > MIN_OPPOSING_SHARE * (sums.vote_counts - budget)
+            return np.asarray(is_opposed & (sums.vote_counts >= tile.quorums[0]))
+
+        return select_opposed_centers(tile.raw_tables) & ~select_opposed_centers(tile.tables)
 
     def choose_steps(self, parent_state: State, precision: int) -> FindingParameters:
         """Use the highest gain whose noise is harmless, or that a move of the votes justifies."""
