@@ -165,6 +165,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Speed and memory on separate machines](performance.md)
 - [Where a national round's time goes](time-of-a-national-round.md)
 - [Lost regions and 20,000 sites on 27 servers](faults-of-a-national-round.md)
+- [Silent faults on 27 servers](silent-faults-of-a-national-round.md)
 - [Each server change's own gain](single-changes.md)
 - [What a round costs, and whether that grows](cost-per-round.md)
 - [Timings of commands, SDK calls and curl requests](interface-timings.md)

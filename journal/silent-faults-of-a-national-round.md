@@ -42,7 +42,7 @@ The statistics were ready at the close. The limit is about 9 s.
 ## Answers
 
 1. **A paused coordinator cost about 3 s.** Another node published 3.3 s after the pause, from the shards that were already combined.
-2. **A region that is cut off cost no site its round,** and all its nodes were ready 12 s after the partition ended. The receipts fell from about 100 to
+2. **A region that is cut off cost no site its round,** and all its nodes were ready within 12 s after the partition ended. The receipts fell from about 100 to
    about 30 per second meanwhile, and only rose to 40 or 50 afterwards, while the region repaired its fragments.
 3. **After the loss of all nodes,** no upload was saved for 41 s, and no operator was needed. Sites made 445,000 failed connection attempts in that round.
    From about 5,250 receipts on, at least three nodes reported a full disk, although each had 25 GB and an ordinary round writes 10. The last 750 receipts took
