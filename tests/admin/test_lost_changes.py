@@ -12,10 +12,12 @@ from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_command, wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
+from tests.admin.task_network import TaskNetwork
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
+from tests.expected_failures import expect_failure, require_setup
 
 pytestmark = pytest.mark.slow
 CONFIRM = ("round", "resume", "--confirm-repeated")
@@ -401,6 +403,20 @@ def test_lost_retraction_under_a_retired_key_is_reported_without_a_pause(network
     present_manifest(network, lost)
     assert not find_problem(network, "lost_retraction")
     run_operator_command(network, *CONFIRM)
+
+
+@expect_failure("late evidence that a retired key signed may be forged, so it pauses no kept round")
+def test_kept_round_waits_if_a_retired_key_signed_the_late_retraction(network):
+    with require_setup():
+        round_number, lost = lose_retraction_of_open_round(network)
+        run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+        with TaskNetwork(network, "chest") as chest:  # The default task keeps its open round.
+            rotate_keys(network)
+            chest.publish_round()
+        present_manifest(network, lost)
+        assert network.operator.get_round(round_number).state == "open"
+
+    assert network.operator.get_status().pause
 
 
 def test_declined_forgery_hides_no_retraction_of_a_current_key(network):

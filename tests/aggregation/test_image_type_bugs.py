@@ -40,3 +40,14 @@ def test_labels_of_scattered_specialists_stay_near_their_votes_under_a_constant_
 
     for labels in combine_rounds([honest_votes] * 3 + [expit(logits)] * 100):
         assert find_wrong_labels(labels, honest_votes[15:]).sum() <= 0.01 * len(labels)
+
+
+@expect_failure("colluders with 15 of a cell's 32 votes make trusted labels drift")
+def test_trusted_labels_do_not_drift_to_offsets_of_both_signs():
+    rng = np.random.default_rng(0)
+    logits = generate_logits(rng, 15, [17] * 5, 0.7)[:, :2000]
+    honest_votes = expit(logits)
+    logits[:15] += rng.choice([-5, 5], 2000)
+
+    for labels in combine_rounds([honest_votes] * 3 + [expit(logits)] * 70):
+        assert find_wrong_labels(labels, honest_votes[15:]).sum() <= 0.01 * len(labels)

@@ -22,6 +22,7 @@ from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.compute_pool import FIRST_TIMEOUT_SECONDS, ComputePool
 from petrel.server.processes.launcher import ForkingLauncher, serve_channel
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
+from tests.expected_failures import expect_failure
 from tests.metadata.simulated_etcd import VirtualTimeLoop
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
@@ -381,10 +382,18 @@ def test_stopped_worker_and_launcher_end_with_their_node():
         wait_for_exit(process.pid)
 
 
+MISSES_SLOW_LOSSES = expect_failure("losses over 1 s apart are no crash loop, so the node is ready")
+
+
 @pytest.mark.parametrize(
     ("lifetimes", "expected"),
-    [([0, 0], True), ([0, 2], False), ([0, None], False)],
-    ids=["all crash", "one works for 2 s", "one is starved"],
+    [
+        pytest.param([0, 0], True, id="all crash"),
+        pytest.param([0, 2], False, id="one works for 2 s"),
+        pytest.param([0, None], False, id="one is starved"),
+        pytest.param([2, 2], True, id="all end after 2 s", marks=MISSES_SLOW_LOSSES),
+        pytest.param([None, None], True, id="all hang", marks=MISSES_SLOW_LOSSES),
+    ],
 )
 def test_crash_loop_needs_every_worker_to_end_at_once(lifetimes, expected):
     """A worker whose lifetime is None is killed for its silence."""
@@ -414,3 +423,38 @@ def test_crash_loop_needs_every_worker_to_end_at_once(lifetimes, expected):
         verdicts = runner.run(collect_verdicts())
     assert not verdicts[0]
     assert any(verdicts) == verdicts[-1] == expected
+
+
+@pytest.mark.parametrize(
+    "is_used",
+    [True, pytest.param(False, marks=expect_failure("an unused worker gets a ping every 32 s"))],
+)
+def test_hung_worker_is_replaced_within_10_virtual_seconds(is_used):
+    async def measure_replacement_seconds():
+        loop, workers = asyncio.get_running_loop(), asyncio.Queue()
+
+        async def start_worker(name):
+            connection, worker_connection = socket.socketpair()
+            worker_channel = Channel(worker_connection)
+            worker_channel.service = worker_channel
+            connections.callback(worker_channel.close)
+            workers.put_nowait(worker_connection)
+            return 0, connection
+
+        worker = supervisor.WorkerProcess(Mock(start_worker=start_worker), "test", id)
+        running = asyncio.create_task(worker.run())
+        channel = await worker.wait_for_channel()
+        await asyncio.sleep(5)
+        if is_used:
+            await channel.call(supervisor.answer_ping)
+        loop.remove_reader(await workers.get())  # The worker stops reading its calls.
+        hung_at = loop.time()
+        await workers.get()
+        replacement_seconds = loop.time() - hung_at
+        running.cancel()
+        await asyncio.wait([running])
+        connections.close()
+        return replacement_seconds
+
+    with ExitStack() as connections, asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        assert runner.run(measure_replacement_seconds()) < 10
