@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.protocol.signatures import sign_document
-from tests.admin.disk_copies import copy_disks, roll_back_without_evidence
+from tests.admin.disk_copies import copy_disks, roll_back_disks, roll_back_without_evidence
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.task_network import TaskNetwork
@@ -15,6 +15,7 @@ from tests.admin.test_task_keys import list_pairs, rotate_keys
 
 pytestmark = pytest.mark.slow
 ACKNOWLEDGE = ("teacher", "acknowledge-fork")
+CONFIRM = ("round", "resume", "--confirm-repeated")
 
 
 @pytest.fixture
@@ -65,3 +66,47 @@ def test_declared_fork_gives_up_a_lost_version_whose_number_was_reused(network):
 
     assert present_manifest(network, lost) and not present_manifest(network, own)
     assert network.operator.get_status().fork is None
+
+
+def republish_retracted_round(network):
+    """Return the cluster's version of the copied round, and the lost manifest that retracts it."""
+    network.publish_round()
+    round_number = network.upload_round()[0].round
+    copy_disks(network.cluster)
+    lost = network.operator.retract_teachers(network.close_round(round_number), "test")
+    roll_back_disks(network.cluster)
+    return network.close_round(round_number), lost
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_lost_retraction_covers_a_round_published_before_the_acknowledgement(network, is_early):
+    version, lost = republish_retracted_round(network)
+    if is_early:
+        with pytest.raises(ProblemError, match="history_forked"):
+            present_manifest(network, lost)
+
+    run_operator_command(network, *ACKNOWLEDGE, "--declare")
+    if not is_early:
+        present_manifest(network, lost)
+
+    assert network.operator.get_status().pause
+    assert f"teacher retract {version} " in run_operator_command(network, *CONFIRM, exit_code=1)
+    network.operator.retract_teachers(version, "repeated")
+    run_operator_command(network, *CONFIRM)
+    present_manifest(network, lost)
+    assert network.operator.get_status().pause is None
+
+
+def test_second_rollback_reports_the_lost_retraction_of_a_reused_number(network):
+    version, _ = republish_retracted_round(network)
+    run_operator_command(network, *ACKNOWLEDGE, "--declare")
+    copy_disks(network.cluster)
+    lost = network.operator.retract_teachers(version, "test")
+    roll_back_disks(network.cluster)
+    with pytest.raises(ProblemError, match="history_forked"):
+        present_manifest(network, lost)
+
+    run_operator_command(network, *ACKNOWLEDGE)
+
+    assert network.operator.get_status().pause
+    assert f"teacher retract {version} " in run_operator_command(network, *CONFIRM, exit_code=1)

@@ -31,7 +31,7 @@ class LostRetraction(Struct, frozen=True):
 
 
 class KeptRound(Struct, frozen=True):
-    """A round that had receipts at an acknowledgement, so the lost history may have published it.
+    """A round that may have had receipts in the copy, so the lost history may have published it.
 
     `version` is 0 until this history publishes it. `may_be_retracted` awaits a confirmation.
     """

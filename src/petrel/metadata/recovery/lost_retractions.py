@@ -4,7 +4,7 @@ One that a current key signed pauses the rounds. One that a retired key signed m
 pauses nothing, and declining it has no effect on the first kind.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 
 import msgspec
@@ -26,16 +26,40 @@ from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retr
 from petrel.protocol.operator.rounds import Pause
 from petrel.protocol.recovery.forks import Fork, LostHistory
 
+MAX_PUBLISHED_ROUND_COUNT = 16
+"""Per acknowledgement; etcd accepts 128 operations. The copy's rounds are published first."""
+
+
+def record_published_rounds(
+    transaction: Transaction, manifests: Sequence[Manifest], lost: LostHistory
+) -> dict[str, KeptRound]:
+    """Record and return the kept rounds that were published between the rollback and now.
+
+    `manifests` are the cluster's own, oldest first. A replacement has the round of its parent.
+    """
+    versions = {each.round: each.version for each in reversed(manifests)}
+    numbers = sorted(
+        number for number, version in versions.items() if version >= lost.first_version
+    )
+    published = {
+        str(number): KeptRound(versions[number]) for number in numbers[:MAX_PUBLISHED_ROUND_COUNT]
+    }
+    for name, kept in published.items():
+        transaction.put(KEPT_ROUNDS, name, kept)
+    return published
+
 
 def record_lost_retraction(
     transaction: Transaction,
     evidence: Fork,
     lost: LostHistory,
     archived_retractions: Sequence[Retraction],
+    new_rounds: Mapping[str, KeptRound] | None = None,
 ) -> None:
     """Record what the manifest of `evidence`, a version of `lost`, retracts. Idempotent.
 
     `archived_retractions` includes the cluster's own that the latest manifest no longer lists.
+    `new_rounds` are the KEPT_ROUNDS records that this transaction adds.
     """
     snapshot = transaction.snapshot
     if evidence.manifest is None or (latest := get_latest_teacher(snapshot)) is None:
@@ -50,18 +74,18 @@ def record_lost_retraction(
         LostRetraction(first, last, evidence.reporter, evidence.is_confirmed)
         for first, last in _iterate_kept_ranges(snapshot, evidence.manifest, own, lost)
     ]
-    if _retracts_lost_version(evidence, lost):
-        reported += [
-            LostRetraction(
-                kept.version,
-                kept.version,
-                evidence.reporter,
-                evidence.is_confirmed,
-                is_of_kept_round=True,
-            )
-            for name, kept in transaction.get_all(KEPT_ROUNDS).items()
-            if int(name) <= lost.last_round and kept.version > lost.last_version
-        ]
+    reported += [
+        LostRetraction(
+            kept.version,
+            kept.version,
+            evidence.reporter,
+            evidence.is_confirmed,
+            is_of_kept_round=True,
+        )
+        for name, kept in {**transaction.get_all(KEPT_ROUNDS), **(new_rounds or {})}.items()
+        if int(name) <= lost.last_round
+        and _may_retract_kept_version(snapshot, evidence, lost, kept.version)
+    ]
     handled: list[Retraction | LostRetraction] = [*archived_retractions, *own, *declined]
     missing = [
         each
@@ -121,6 +145,18 @@ def record_retracted_rounds(
     record_action(
         transaction, evidence.detected_at, evidence.reporter, "retraction.report", rounds=numbers
     )
+
+
+def _may_retract_kept_version(
+    snapshot: Snapshot, evidence: Fork, lost: LostHistory, version: int
+) -> bool:
+    """`version` is that of a kept round, or 0 if the round is unpublished."""
+    if version >= lost.first_version:
+        return _retracts_lost_version(evidence, lost)
+    # _iterate_kept_ranges omits a reused number, because an earlier recovery has given it up.
+    retractions = evidence.manifest.retractions if evidence.manifest else []
+    is_reused = find_lost_history(snapshot, version) is not None
+    return is_reused and _is_range_covered(version, version, retractions)
 
 
 def _retracts_lost_version(evidence: Fork, lost: LostHistory) -> bool:

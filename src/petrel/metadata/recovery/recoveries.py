@@ -16,6 +16,7 @@ from petrel.metadata.recovery.fork_evidence import stop_other_tasks
 from petrel.metadata.recovery.high_water_marks import CLOCK_EPOCH, find_lost_history, is_key_in_use
 from petrel.metadata.recovery.lost_retractions import (
     record_lost_retraction,
+    record_published_rounds,
     record_retracted_rounds,
 )
 from petrel.metadata.recovery.lost_tasks import charge_lost_tasks
@@ -24,7 +25,7 @@ from petrel.metadata.rounds.transitions import create_round, mark_round_abandone
 from petrel.metadata.teachers.publication import get_latest_version
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ConflictError
-from petrel.protocol.messages import Retraction
+from petrel.protocol.messages import Manifest, Retraction
 from petrel.protocol.operator.access import KeyGeneration
 from petrel.protocol.operator.rounds import Pause
 from petrel.protocol.recovery.forks import Fork, ForkReport, LostHistory
@@ -103,12 +104,14 @@ def acknowledge_fork(
     lost_tasks: Mapping[str, list[PrivacyEvent]],
     rule: RoundRule,
     archived_retractions: Sequence[Retraction],
+    manifests: Sequence[Manifest],
     actor: str,
     now: datetime,
 ) -> None:
     """Resume publication past the lost history's numbers. Idempotent. Raises CONFLICT.
 
     `generation` replaces the keys from the first new round on. A fork with a lost key needs one.
+    `manifests` are the cluster's own, oldest first.
     """
     fork, lost, snapshot = report.fork, report.lost_history, transaction.snapshot
     recorded = transaction.get(records.FORK) or transaction.get(records.UNCONFIRMED_FORK)
@@ -135,7 +138,8 @@ def acknowledge_fork(
     abandoned = [each for each in unfinished if each not in kept]
     # A retraction can be repeated only after the acknowledgement.
     evidence = replace(fork, is_confirmed=True, detected_at=now)
-    record_lost_retraction(transaction, evidence, lost, archived_retractions)
+    published = record_published_rounds(transaction, manifests, lost)
+    record_lost_retraction(transaction, evidence, lost, archived_retractions, published)
     record_retracted_rounds(transaction, evidence, lost, [each.number for each in kept])
     cause = lost_changes.describe_lost_proxy_set(snapshot, fork.manifest)
     may_be_undone = transaction.get(records.PAUSE) or not _has_update_after(snapshot, fork)

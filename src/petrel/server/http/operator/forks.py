@@ -68,6 +68,7 @@ class ForkHandlers:
             if body.generation is not None:
                 await self.keys.require_on_nodes(body.generation.fingerprint)
             retractions = await list_retractions(self.archive, self.store.snapshot)
+            manifests = await self.archive.list_manifests(self.store.snapshot)
             history_id = secrets.token_hex(HISTORY_ID_BYTES)
             await self.actions.run_action(
                 caller,
@@ -78,6 +79,7 @@ class ForkHandlers:
                 {check_task_name(name): events for name, events in body.lost_tasks.items()},
                 self.rule,
                 retractions,
+                manifests,
             )
             return report.lost_history
         snapshot = await self.store.read_snapshot()
