@@ -14,4 +14,9 @@ A model that tested the operator's tools found it on c6d2df86.
 
 **Limit.** One transaction records the first 16 rounds after the last common version. If more were published before the acknowledgement, and a second rollback loses both the retraction of only later ones and all versions since the acknowledgement, that retraction is not reported.
 
+**Still open.** A model that tested this fix showed two cases on a real node, twice each. Neither has a fix or a test.
+
+- The limit above, with 17 versions and a restore. The code before c6d2df86 reported that retraction, so it is a regression. Both commits stay, because the bugs that they fixed need only one rollback. The constant's stated reason is wrong too: the nodes let etcd accept 1,024 operations, not 128. Recording only the cluster's last own version in the lost range might remove the limit.
+- An operator overrides a needless report of version 2, later retracts that version, and loses the retraction in a restore. It is not reported, because a declined record does not name its lost history. The earlier code missed it too.
+
 **Tests.** `test_lost_retraction_covers_a_round_published_before_the_acknowledgement` and `test_second_rollback_reports_the_lost_retraction_of_a_reused_number` in `tests/admin/test_late_evidence.py`. All three cases failed without the fix.
