@@ -27,16 +27,57 @@ Random faults again found nothing. All ten bugs came from reading the code behin
 Six further models tested the fixes, and reported 15 bugs. Eight were regressions, and most others were gaps in a fix. The repairs of the first four models'
 finds were only read by a further model, or not at all; the finders' scripts pass on them.
 
+## The second check, on 5349acd8
+
+| Part | Runs | Bugs |
+|---|---|---|
+| Core | 230 versions through 35 faults on three and five nodes, without a violation, and six leads | 4, all delays or a wrong status |
+| Clients | 74 kills of agents and 13 faults of nodes; 115 partial rounds of built-in learners; wrong clocks; 41 image encodings | 3 |
+| Operator | Upgrades with kills, a replacement of all nodes under load, and about 150 steps on one node | 6, all after a rollback or a restore |
+| Rule | Honest specialists under attack, and 52 networks with classes | 4, of which two were regressions from 0.5.0 |
+
+Sixteen of these 17 are fixed, the drift of trusted labels only in part. The other keeps labels provisional. Five models then tested the fixes, and reported 11
+more bugs, of which eight were regressions. Five of the 11 are fixed, and one is a deliberate refusal. The other five are among the README's known issues: three
+of the rule, and two of lost retractions. **Each round of testers still found new bugs,** so more are likely in the recoveries and in the rule's limits.
+
+Two changed tests are weaker than before. `test_colluders_cannot_keep_an_old_class_trusted` allows four wrong labels instead of one, with more secrets. The lifetime
+sequences accept a needless pause if any retraction may have been lost.
+
+## The promises after the last fix, on a7b45cf8
+
+Four recorded runs on four and five nodes had 8,368 receipts, 248 versions and 37 fault steps, with up to three tasks. The faults were kills, pauses, partitions, power
+cuts, and hung, full, erased and old disks. The runs also had rejoins, exclusions, five rotations, three retractions and a restore. The checkers found 10 of 10
+seeded violations. A fifth run ended in an error of the harness, and was not checked.
+
+| Outcome | Promises |
+|---|---|
+| Held | No receipt was lost or counted twice, apart from those after the restored backup. No reader saw an older version, and the privacy loss never fell. 245 versions equal their recomputation, and the retractions their restored version. Minimum contributors, deadlines, revocations, signatures and row sums held |
+| Held in a few cases | Partitions, failing disks and workers, absent nodes, regions, backups, rotations with several tasks, and accuracy with 15% bad sites |
+| Broken | None in these runs. The README's known issues break others. The checker flagged six downloads that a node with a full disk answered with the documented 507; every version was readable on every node at the end |
+| Not checked | More than f faulty disks, clocks, forks, the witness, changes of the nodes or the proxy set, upgrades, a restore with classes or partial rounds, screening, floods, the scrubbing of files, privacy, roles, the other accuracy figures, the learner, and the limits of size |
+
+## The reproductions of earlier bugs
+
+Of 107 scripts for the bugs of 0.5.0, 98 passed on 2361cfa6. Of 85 for earlier bugs, 83 passed on 5349acd8. A model that wrote none of the code examined nine of the
+failures. Its adapted copies passed once each, and the first seven still show their bug on 0.5.0.
+
+| Script | Why it fails |
+|---|---|
+| An interrupted rejoin; a blocked etcd port | The set-up needs receipts from two of four nodes during a rejoin, which was the bug |
+| The witness misses a lost task | The fork is now found, so the latest version gets 503 |
+| An unreachable witness ends a restart | `petrel status` now fails while the witness does |
+| A class without a quorum | It expects a wait of two windows for sites that may all be faulty. The round closes after one, **without trusted labels**. With independent findings, 0.5.0 kept it open in two of three runs |
+| Two scripts with arrays of a part | An unnamed part is now refused |
+| Lost image IDs | The latest version gets 503 after a restore |
+| Two nodes lose uploads, in one of six runs | Probably an idle worker that hangs, which is replaced only after up to 37 s. That is an open bug, and loses nothing |
+| The report and the pickled manifest of the 0.4.0 SDK | Not examined again. The changelog lists both breaks |
+
 ## Leads that nobody has tried
 
-- The slow-disk probe times only `fdatasync`, so a disk that blocks in `write` for under 3 s gets no verdict. On btrfs, the read probe may never reach the disk.
-- A PUT waits for admission without a timeout, so attempts that hang on a disk could delay every later close by a window.
-- A restarted node that loses etcd before it has aborted its old attempts may report them as lost in every round.
-- With two unfit nodes of three, the holders can omit the slow CPU and keep the slow disk.
-- If one node's workers keep dying, `petrel status` can blame the coordinator.
-- A failed write of a task's object in the witness skips that task's comparison.
-- A retraction in a task that closed before a rotation is signed by the retired key.
-- A poll that replaces a failed one can share the other poll's region.
-- A proxy that rewrites `User-Agent` gives an agent 503 after a restore, until other sites have published a round.
-- Replacing a node directory drops a `witness_url` that was set only on that machine.
-- uvloop sometimes logs "Fatal error on SSL protocol" for a closed connection. The node goes on.
+- On btrfs, the read probe may never reach the disk.
+- A full disk or a partition during a rejoin on four nodes, and a restore that overlaps a rotation or a retraction.
+- Two copied rounds that the histories number differently, and a publication that races the acknowledgement of an unconfirmed fork.
+- A label table that has become ambiguous may stop a running agent at a change of the proxy set.
+- A listing of the witness that hangs would delay each write by its timeout.
+- uvloop sometimes logs "Fatal error on SSL protocol" for a closed connection, mostly beside a hung disk. The node goes on.
+- `test_round_deadlines.py` failed with five copies on one core, and passed with three. The fault matrix still delays system calls with strace, which stalls a node if it lacks CPU time itself.
