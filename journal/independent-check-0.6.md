@@ -58,7 +58,7 @@ seeded violations. A fifth run ended in an error of the harness, and was not che
 
 ## The reproductions of earlier bugs
 
-Of 107 scripts for the bugs of 0.5.0, 98 passed on 2361cfa6. Of 85 for earlier bugs, 83 passed on 5349acd8. A model that wrote none of the code examined nine of the
+On a7b45cf8, 98 of the 107 scripts for the bugs of 0.5.0 passed, and 84 of the 85 for earlier bugs. The same failed on earlier commits, and once one more. A model that wrote none of the code examined nine of the
 failures. Its adapted copies passed once each, and the first seven still show their bug on 0.5.0.
 
 | Script | Why it fails |
@@ -69,7 +69,7 @@ failures. Its adapted copies passed once each, and the first seven still show th
 | A class without a quorum | It expects a wait of two windows for sites that may all be faulty. The round closes after one, **without trusted labels**. With independent findings, 0.5.0 kept it open in two of three runs |
 | Two scripts with arrays of a part | An unnamed part is now refused |
 | Lost image IDs | The latest version gets 503 after a restore |
-| Two nodes lose uploads, in one of six runs | Probably an idle worker that hangs, which is replaced only after up to 37 s. That is an open bug, and loses nothing |
+| Two nodes lose uploads, in one of seven runs | Probably an idle worker that hangs, which is replaced only after up to 37 s. That is an open bug, and loses nothing |
 | The report and the pickled manifest of the 0.4.0 SDK | Not examined again. The changelog lists both breaks |
 
 ## Leads that nobody has tried

@@ -88,3 +88,9 @@ ticks, so this fails only where the original limit would.
 Three more tests of that file had margins of a few seconds, and use the same check. One compared the
 server's times with the end of several requests, and now brackets them. A stall of over 2 s is an outage, which rightly
 moves the deadline, so it would still fail these tests.
+
+## A timeout beside a second full run
+
+On a7b45cf8, `test_scan_stays_within_the_memory_limit[6000-20]` reached its timeout of 1,200 s, as the only failure of a full run. For its first ten minutes, I had
+a second full run and other load on the machine, at a load average of up to 395. Its 6,000 uploads, four at a time, took 18 minutes, and single commits over 1 s.
+At a load of about 60, it passed in 345 s on both that commit and 5349acd8. The test is unchanged. Its recorded duration in a full run is 773 s, so it has little margin.
